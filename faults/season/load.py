@@ -92,5 +92,5 @@ class Load:
             # A rover's clients run under one account, and so share their notes.
             env = "env", f"XDG_STATE_HOME={notes_of(order.station)}"
             _, out, _ = await self.site.command("order", machine.station.folder, *words, prefix=env)
-            if out and json.loads(out)["status"] == "withdrawn":
+            if out and json.loads(out)["status"] in ("withdrawing", "withdrawn"):
                 self.site.note("withdrawn", key=order.key, machine=machine.name)

@@ -63,13 +63,19 @@ fn untruth(
     // A disk that missed whole runs of writes looks like an old one after a restart.
     let looks_old = sender.had_bad_disk && sender.restarts.range(..=at.run).next().is_some();
     let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
-    let missed = |id: &StationId, run| facts.stations.get(id).is_some_and(|it| it.missed(run));
+    let has_learned = |id: &StationId, run| {
+        let when = facts.stations.get(id).and_then(|it| it.learned.get(&run));
+        when.is_some_and(|&it| it <= at.run)
+    };
+    let missed = |id: &StationId, run| {
+        facts.stations.get(id).is_some_and(|it| it.missed(run)) && !has_learned(id, run)
+    };
     match told {
         ToldOrder::Carried { run } | ToldOrder::Delivered { run, .. } if lacks(run) => {
             Some("that run's result lacks it")
         }
         ToldOrder::Delivered { run, .. } if sent.to.is_some_and(|to| missed(&to, run)) => {
-            Some("its addressee did not commit that run")
+            Some("its addressee lacks that run's result")
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
             let (&last, next) = facts.decisions.range(run + 1..).next()?;
@@ -77,7 +83,12 @@ fn untruth(
             let may_have_made = |&it: &Run| it == last || facts.followed(last) >= Some(it);
             let is_false_in = |later: Run| {
                 let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, later);
-                let lacks_it = |id: &&StationId| missed(id, run) || !facts.is_rover(**id, run);
+                let lacks_it = |&id: &&StationId| {
+                    let mut earlier = carriers.iter().filter(|&&it| it <= run);
+                    earlier.all(|&it| {
+                        missed(id, it) || !facts.is_rover(*id, it) && !has_learned(id, it)
+                    })
+                };
                 facts
                     .stations
                     .keys()
@@ -94,7 +105,10 @@ fn untruth(
         ToldOrder::Expired if sent.last_run.is_none_or(|last| last as i64 > at.run) => {
             Some("its last run had not passed")
         }
-        ToldOrder::Withdrawn if kept_disk && carriers.iter().any(|&run| run as i64 > at.run) => {
+        ToldOrder::Withdrawing if !kept_disk => None,
+        ToldOrder::Withdrawing | ToldOrder::Withdrawn
+            if carriers.iter().any(|&run| run as i64 > at.run) =>
+        {
             Some("a later run carried it")
         }
         ToldOrder::Unknown if !was_lost && !looks_old => {

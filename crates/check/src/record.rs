@@ -327,7 +327,7 @@ pub enum ToldOrder {
     Waiting,
     /// It is in a result.
     Carried { run: Run },
-    /// Its addressee has committed a run that carried it. For an order to all, a quorum has.
+    /// Its addressee has the result of a run that carried it. For an order to all, a quorum has.
     Delivered {
         run: Run,
         /// For an order to all, the rovers that did not say so.
@@ -336,6 +336,8 @@ pub enum ToldOrder {
     },
     /// Its last run has passed.
     Expired,
+    /// No later run carries it, unless the disk is lost.
+    Withdrawing,
     /// No later run carries it.
     Withdrawn,
     /// It came back with an old disk.

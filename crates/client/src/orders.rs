@@ -29,6 +29,12 @@ pub struct NewOrder {
     /// If it was acknowledged before: that answer's `given`. It then keeps its age through a lost disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub given: Option<Run>,
+    /// That answer's `place`. It then stays before the orders that were given after it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub place: Option<u32>,
+    /// The station takes it only to withdraw it, since a lost disk may have undone an earlier withdrawal.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withdrawn: bool,
 }
 
 /// What a station says of an order that was sent to it.
@@ -42,6 +48,9 @@ pub struct OrderReport {
     /// The first run that could have carried it, if the disk has that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub given: Option<Run>,
+    /// Its rank among the station's orders with that `given`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub place: Option<u32>,
 }
 
 /// How an order stands at its sender.
@@ -55,7 +64,7 @@ pub enum OrderStatus {
         /// The run.
         run: Run,
     },
-    /// Its addressee has it on its disk. An order for all, a quorum has.
+    /// Its addressee has it on its disk. For an order to all, over half of the rovers have.
     Delivered {
         /// The run that carried it.
         run: Run,
@@ -64,7 +73,9 @@ pub enum OrderStatus {
     },
     /// Its last run has passed, and it is not known to have arrived.
     Expired,
-    /// No run that starts from now on carries it, and it is not known to have arrived.
+    /// The station no longer offers it. It waits for a run to commit that, and for any receipt that is due.
+    Withdrawing,
+    /// A run has committed its withdrawal, so no later one carries it. It is not known to have arrived.
     Withdrawn,
     /// It came back with an old disk, or its receipt may have had no room. It may have arrived, and is
     /// not offered again.
@@ -113,6 +124,11 @@ impl OrderStatus {
 
     /// Whether the sender still works on it.
     pub fn is_open(self) -> bool {
+        self.is_offered() || self == OrderStatus::Withdrawing
+    }
+
+    /// Whether the sender wants it to arrive still.
+    pub fn is_offered(self) -> bool {
         matches!(self, OrderStatus::Waiting | OrderStatus::Carried { .. })
     }
 }
@@ -151,6 +167,8 @@ impl NewOrder {
             last_run: None,
             key,
             given: None,
+            place: None,
+            withdrawn: false,
         }
     }
 }
@@ -183,15 +201,15 @@ impl Client {
             .finish()
     }
 
-    /// Stops offering an order, and returns once the disk holds that. A run that has started may
-    /// still carry it.
+    /// Stops offering an order, and returns once the disk holds that. A run that has started may still
+    /// carry it. It is [`OrderStatus::Withdrawn`] once a run has committed that: [wait](Self::wait_for_order) for it.
     pub fn withdraw(&self, id: OrderId) -> Result<OrderReport, Error> {
         self.withdraw_noted(id, None)
     }
 
     /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It goes on through
     /// restarts, and sends it again if the station's disk has lost it. Before another call, set the
-    /// order's `given` to the report's.
+    /// order's `given` and `place` to the report's.
     pub fn deliver_order(&self, order: &NewOrder, wait: Duration) -> Result<OrderReport, Error> {
         let (began, mut order) = (Instant::now(), order.clone());
         loop {
@@ -213,7 +231,6 @@ impl Client {
         wait: Duration,
     ) -> Result<OrderReport, Error> {
         match self.offer_order(order)? {
-            // The notes may know of a withdrawal that the station has forgotten.
             report if report.status.is_over() => Ok(report),
             report => self.wait_for_order(report.id, wait),
         }

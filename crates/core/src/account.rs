@@ -14,10 +14,10 @@ use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
 use crate::storage::log::keeper::{Keeper, Step};
 use crate::storage::log::{Log, refuse};
-use crate::storage::outbox::Outbox;
+use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
 use crate::storage::snapshot_record::{self, Kept};
-use crate::storage::store::{encode, load};
+use crate::storage::store::load;
 use crate::wire::mix::mix;
 use crate::{
     Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, StationId, Store, StoreError, Time,
@@ -38,8 +38,8 @@ pub(crate) struct Account {
     pub has_changed_in_time: bool,
     /// Its folder's name, until it holds a proposal there.
     new_home: Option<u64>,
-    /// The run that was next as it started, if another log may have taken orders for that.
-    lacks_orders_of: Option<Run>,
+    /// Whether an earlier start may have taken orders.
+    has_run: bool,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -91,8 +91,7 @@ impl Account {
         // A later store has gone back to these times, and this one may have aborts from beyond them.
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
-        let mut outbox = Outbox::load(store)?;
-        outbox.note_withdrawals(&mut lineage);
+        let mut outbox = Outbox::load(store, &mut lineage)?;
         (returns.iter()).for_each(|it| outbox.go_back(it.next_run(), 0, &mut lineage));
         let mut saver = Saver::new(keeper, head, lineage);
         saver.take_back_from(taken_back.min());
@@ -101,7 +100,7 @@ impl Account {
             entered_behind: 0..0,
             has_changed_in_time: false,
             new_home: None,
-            lacks_orders_of: None,
+            has_run,
             snapshot: Arc::new(snapshot),
             saved_outbox: outbox.clone(),
             outbox,
@@ -113,7 +112,7 @@ impl Account {
             id,
             saver,
         };
-        // A later store may have withdrawn any of them.
+        // A later store may have had any of them delivered.
         if account.saver.keeper.was_put_back {
             account.outbox.doubt(Some(Run::MAX));
             account.save_outbox();
@@ -177,13 +176,6 @@ impl Account {
         if self.saver.lineage.home.is_some_and(|it| it != home) {
             self.leave_quorums();
             self.saver.doubt_unproven_aborts();
-            // The original may have withdrawn any order since. The complement tells a later start here that
-            // it is still a copy, but that its orders are its own.
-            if self.saver.lineage.home.replace(!home) != Some(!home)
-                && self.outbox.doubt(Some(Run::MAX))
-            {
-                self.save_outbox();
-            }
         }
     }
 
@@ -210,8 +202,9 @@ impl Account {
     pub fn wake(&mut self, time: Time) {
         let is_first = time.run().is_none() && !self.is_recovering();
         (time.run()).inspect(|&run| self.saver.lineage.note_clock(run));
-        if self.may_lack_orders() {
-            self.lacks_orders_of = Some(time.next_run());
+        self.outbox.started_before = Some(time.next_run()).filter(|_| self.has_run);
+        if self.may_lack_orders() && self.outbox.lack_orders_through(time.next_run()) {
+            self.save_outbox();
         }
         let wrong_from = self.saver.lineage.wrong_from.take();
         self.saver.step(Step::Wake {
@@ -274,8 +267,12 @@ impl Account {
                 (entry.caveat, *runs) = (Some(Caveat::Copied), 0..0);
             }
         }
-        let mut bundle =
-            (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.snapshot);
+        let mut bundle = (self.saved_outbox).bundle(
+            &self.outbox,
+            self.sender(fleet, &self.snapshot),
+            run,
+            committed,
+        );
         let coin = mix(run, self.id.into()) & 1 == 1;
         // A rover that commits nothing may be heard, and not hear who asks for its bundle, or has carried it.
         let is_deaf = count(self.committed) < run;
@@ -313,20 +310,36 @@ impl Account {
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
     pub fn order(&mut self, order: Order, first_run: Option<Run>) -> Result<(), OrderRefusal> {
-        let runs = (first_run, self.proven_runs(first_run.unwrap_or(0)));
-        let may_lack =
-            self.may_lack_orders() || first_run.is_some() && first_run == self.lacks_orders_of;
-        let lineage = &mut self.saver.lineage;
-        if (self.outbox).take(&self.fleet, self.id, order, runs, (lineage, may_lack))? {
-            lineage.home = lineage.home.or(self.new_home);
+        let now = Taking {
+            first_run,
+            proven: self.proven_runs(first_run.unwrap_or(0)),
+        };
+        if (self.outbox).take(&self.fleet, self.id, order, now, &mut self.saver.lineage)? {
             self.save_outbox();
         }
         Ok(())
     }
 
+    fn sender<'a>(&self, fleet: &'a Fleet, snapshot: &'a Snapshot) -> Sender<'a> {
+        let gap = self.saver.keeper.log.gaps.last();
+        Sender {
+            fleet,
+            id: self.id,
+            snapshot,
+            other_log_until: gap.and_then(|it| it.row.run),
+        }
+    }
+
+    /// Takes the orders in a result of `run` that the rover did not commit, as it saves that.
+    pub fn learn_orders(&mut self, run: Run, decision: &Decision) {
+        if (self.outbox).hold_result(self.id, run, decision, count(self.snapshot.run())) {
+            (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record_later(it));
+        }
+    }
+
     fn may_lack_orders(&self) -> bool {
         let is_blank = self.saver.lineage.newest_snapshot.is_none() && self.caveat.is_some();
-        is_blank || self.caveat == Some(Caveat::Copied)
+        bid_field(&self.fleet).is_some() && (is_blank || self.caveat == Some(Caveat::Copied))
     }
 
     /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no
@@ -342,7 +355,7 @@ impl Account {
     }
 
     pub fn save_outbox(&mut self) {
-        self.saver.save_record(encode(Record::Outbox, &self.outbox));
+        (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record(it));
     }
 
     /// Notes that the last write has ended. Returns what it saved, and whether orders are among that.
@@ -364,12 +377,11 @@ impl Account {
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
             let in_doubt = self.in_touch.filter(|&it| Some(it) > self.committed);
-            let expects =
-                |it: &_, run| self.snapshot.expects_receipt(&self.fleet, self.id, it, run);
-            self.outbox.expire(last, self.committed, in_doubt, expects);
+            let sender = self.sender(&self.fleet, &self.snapshot);
+            self.outbox.expire(sender, last, self.committed, in_doubt);
         }
         if self.outbox != outbox {
-            self.outbox.row_cipher(run, &outbox);
+            self.outbox.hold_until_deadline(run, &outbox);
             self.save_outbox();
         }
     }
@@ -405,8 +417,11 @@ impl Account {
     fn commit(&mut self, decided: &Decided) -> Sight {
         let (proposal, row) = (decided.proposal, self.snapshot.row(self.id));
         let run = proposal.run();
-        self.outbox.settle(self.snapshot.dispatches(self.id));
-        self.outbox.miss_receipts(&self.snapshot, self.committed);
+        if let Some(decision) = &decided.decision {
+            self.outbox.hold_result(self.id, run, decision, run + 1);
+        }
+        let sender = self.sender(&self.fleet, &self.snapshot);
+        self.outbox.settle(sender, proposal, self.committed);
         self.committed = Some(run);
         let is_idle = bid_field(&self.fleet).is_some() && proposal.leaves_orders_room();
         self.idle_run = (is_idle || row.name.run != Some(run)).then_some(run);

@@ -165,6 +165,7 @@ fn everyone_is_counted_and_orders_go_when_every_rover_of_a_ladder_sends_a_long_o
             text: "x".repeat(1024 - usize::from(id) % 4 * 256),
             last_run: None,
             given: None,
+            place: None,
         };
         sim.order(id, order).unwrap();
     }

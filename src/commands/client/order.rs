@@ -15,7 +15,8 @@ use crate::commands::terminal::quoted;
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "With --wait, the exit code is 1 unless the order has arrived. With \
-                        --withdraw, it is 1 if the order had arrived or is not known."
+                        --withdraw, it is 1 if the order had arrived or is not known, and with \
+                        both until a run has committed the withdrawal."
 )]
 #[command(mut_args = last_one_counts)]
 pub struct SendOrder {
@@ -37,9 +38,10 @@ pub struct SendOrder {
     #[arg(long, value_name = "RUN", requires = "key")]
     given: Option<Run>,
     /// Stop offering the order that has --key
-    #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run", "wait"])]
+    #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run"])]
     withdraw: bool,
-    /// Wait until its addressee has the order, and send it again if the disk loses it
+    /// Wait until its addressee has the order, and send it again if the disk loses it. With --withdraw, wait
+    /// until a run has committed that
     #[arg(long)]
     wait: bool,
     /// Give up after this long [default: 30 for the acknowledgement, and no limit on --wait]
@@ -88,13 +90,17 @@ impl SendOrder {
             false => client.offer_order(&mut order),
         });
         let mut report = explain(answer, &order)?;
-        if self.wait && report.status.is_open() {
+        if self.wait && report.status.is_offered() {
             let (station, id, options) = (status.station, report.id, options(&order));
             remark(format!("station {station} saved order {id} with {options}"));
         }
         let client = limit.bind(&client);
-        while self.wait && !report.status.is_over() && !limit.left().is_zero() {
-            let answer = limit.persist(|| client.advance_order(&mut order, limit.left()));
+        let is_awaited = |it: OrderStatus| it.is_open() || !self.withdraw && !it.is_over();
+        while self.wait && is_awaited(report.status) && !limit.left().is_zero() {
+            let answer = limit.persist(|| match self.withdraw {
+                true => client.wait_for_order(report.id, limit.left()),
+                false => client.advance_order(&mut order, limit.left()),
+            });
             report = explain(answer, &order)?;
         }
         if self.json {
@@ -111,7 +117,8 @@ impl SendOrder {
         Ok(verdict(match report.status {
             OrderStatus::Delivered { .. } => !self.withdraw,
             OrderStatus::Withdrawn | OrderStatus::Expired => self.withdraw,
-            status => status.is_open() && !self.wait,
+            OrderStatus::Withdrawing => self.withdraw && !self.wait,
+            status => status.is_offered() && !self.wait,
         }))
     }
 }
@@ -139,6 +146,9 @@ fn describe(status: OrderStatus, options: &str) -> String {
             )
         }
         OrderStatus::Expired => "has passed its last run, and is not known to have arrived".into(),
+        OrderStatus::Withdrawing => {
+            format!("is no longer offered, but is not withdrawn until a run confirms that; {again}")
+        }
         OrderStatus::Withdrawn => "is withdrawn, and is not known to have arrived".into(),
         OrderStatus::NoRecord => format!("is not on the station's disk under {options}"),
         OrderStatus::Unknown => "may have arrived: it came back with an old disk, or its receipt \

@@ -146,6 +146,7 @@ impl Target {
                 text,
                 last_run: None,
                 given: None,
+                place: None,
             },
         )?;
         let mut recording = Recording {

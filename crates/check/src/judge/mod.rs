@@ -158,7 +158,11 @@ impl Judge {
                 run,
                 excluded,
                 result,
-            } => self.decide(station, run, excluded, result),
+            } => {
+                let learned = &mut self.facts.stations.entry(station).or_default().learned;
+                learned.entry(run).or_insert(at.run);
+                self.decide(station, run, excluded, result);
+            }
             RecordedEvent::Fate { offer, fate } => self.fate(at, offer, fate),
             RecordedEvent::Seen { .. } | RecordedEvent::Pending { .. } => {}
             RecordedEvent::Recovered { .. } => {}

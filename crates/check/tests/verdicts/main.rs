@@ -234,6 +234,12 @@ fn a_sender_is_told_the_truth_about_its_order() {
     };
     let no_record = RecordedEvent::NoRecord { station: 2, run: 0 };
     let back = |to| missed(to).heal(Crash, 2).event(no_record.clone());
+    let learned = RecordedEvent::Learned {
+        station: 2,
+        run: 0,
+        excluded: vec![2],
+        result: with_order(census(0, 2, 0), Some(2)),
+    };
     let too_soon = sent(None).tell(Unknown).run(&[], 0);
     let expired = Story::new().order(None, Some(0)).run(&[], 0);
     // The sender misses so many runs after the one that carries its order.
@@ -265,6 +271,17 @@ fn a_sender_is_told_the_truth_about_its_order() {
         (sent(Some(1)).carry(None), false),
         (expired.carry(None), false),
         (sent(None).tell(Withdrawn).carry(None), false),
+        (sent(None).tell(Withdrawing).carry(None), false),
+        (
+            sent(None).tell(Withdrawing).fault(Wipe, 0).carry(None),
+            true,
+        ),
+        (sent(None).tell(Withdrawn).fault(Wipe, 0).carry(None), false),
+        (back(Some(2)).event(learned.clone()).delivered(0, 0), true),
+        (
+            back(Some(2)).delivered(0, 0).run(&[], 0).event(learned),
+            false,
+        ),
     ] {
         story.keeps_orders(is_true);
     }

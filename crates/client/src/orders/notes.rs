@@ -21,6 +21,7 @@ struct OrderNotes<'a> {
 struct Acknowledged {
     id: OrderId,
     given: Run,
+    place: Option<u32>,
     /// The CRC-32 of its text, since a key may be used again once the station has forgotten it.
     /// It is not known of an order that had ended before it was noted.
     text: Option<u32>,
@@ -30,6 +31,7 @@ struct Acknowledged {
 #[derive(Deserialize)]
 struct Held {
     given: Option<Run>,
+    place: Option<u32>,
     text: Option<String>,
 }
 
@@ -49,14 +51,14 @@ impl OrderNotes<'_> {
 }
 
 impl Client {
-    /// [`Self::order`], for an order that may have been sent before. It gets its `given`, and by the client's
+    /// [`Self::order`], for an order that may have been sent before. It gets its `given` and `place`, and by the client's
     /// [notes](Self::with_notes) it keeps its age, or stays withdrawn, though the rover has lost its log.
     pub fn offer_order(&self, order: &mut NewOrder) -> Result<OrderReport, Error> {
         let report = match order.key.clone().zip(self.notes_of_orders()?) {
             Some((key, notes)) => self.order_by_notes(order, &key, &notes)?,
             None => self.order(order)?,
         };
-        order.given = order.given.or(report.given);
+        (order.given, order.place) = (order.given.or(report.given), order.place.or(report.place));
         Ok(report)
     }
 
@@ -78,7 +80,7 @@ impl Client {
             return withdraw();
         };
         // A withdrawn order has no text any more, so that is noted first.
-        let Held { given, text } = self.send(&format!("GET /v1/orders/{id}"))?.finish()?;
+        let Held { given, place, text } = self.send(&format!("GET /v1/orders/{id}"))?.finish()?;
         let mut text = text.map(|it| crc32fast::hash(it.as_bytes()));
         // If a note fails, the order is withdrawn all the same, and both copies of the log say so.
         if let Some((note, given)) = key.map(|it| notes.order(it)).zip(given) {
@@ -86,12 +88,22 @@ impl Client {
                 |it: &Acknowledged| it.given == given && (text.is_none() || it.text == text);
             match note.read().into_iter().rfind(is_it) {
                 Some(line) => text = line.text,
-                None => drop(note.append_if(&Acknowledged { id, given, text }, |_| true)),
+                None => drop(note.append_if(
+                    &Acknowledged {
+                        id,
+                        given,
+                        place,
+                        text,
+                    },
+                    |_| true,
+                )),
             }
         }
         let report = withdraw()?;
         let (note, line) = (notes.withdrawal(id), withdrawal_of(text));
-        if report.status == OrderStatus::Withdrawn && !note.read().contains(&line) {
+        let is_withdrawn =
+            [OrderStatus::Withdrawing, OrderStatus::Withdrawn].contains(&report.status);
+        if is_withdrawn && !note.read().contains(&line) {
             drop(note.append_if(&line, |_| true));
         }
         Ok(report)
@@ -108,8 +120,12 @@ impl Client {
             Some(crc32fast::hash(order.text.as_bytes())),
         );
         let lines = notes.order(key).read::<Acknowledged>();
-        let noted = lines.iter().find(|it| it.text == text).map(|it| it.given);
-        order.given = order.given.or(noted);
+        let noted = lines.iter().find(|it| it.text == text);
+        order.given = order.given.or(noted.map(|it| it.given));
+        let noted_place = noted
+            .filter(|it| Some(it.given) == order.given)
+            .and_then(|it| it.place);
+        order.place = order.place.or(noted_place);
         let may_be_known = order.given.is_some() || lines.iter().any(|it| it.text.is_none());
         let withdrawals = notes.withdrawal(id).read();
         if may_be_known
@@ -118,9 +134,11 @@ impl Client {
                 .any(|&it| withdrawals.contains(&withdrawal_of(it)))
             && self.wait_for_order(id, Duration::ZERO)?.status == OrderStatus::NoRecord
         {
-            let (status, given) = (OrderStatus::Withdrawn, order.given);
-            return match given {
-                Some(_) => Ok(OrderReport { id, status, given }),
+            return match order.given {
+                Some(_) => self.order(&NewOrder {
+                    withdrawn: true,
+                    ..order.clone()
+                }),
                 None => Err(Error::from(Problem {
                     error: "key-reused".to_owned(),
                     message: "an order with this key was withdrawn, and its text is not known: \
@@ -134,7 +152,16 @@ impl Client {
         let report = self.order(order)?;
         if let Some(given) = report.given.filter(|_| noted.is_none()) {
             // The station has taken it, and the caller has its `given` to keep.
-            let _ = (notes.order(key)).append_if(&Acknowledged { id, given, text }, |_| true);
+            let place = report.place;
+            let _ = (notes.order(key)).append_if(
+                &Acknowledged {
+                    id,
+                    given,
+                    place,
+                    text,
+                },
+                |_| true,
+            );
         }
         Ok(report)
     }

@@ -22,7 +22,7 @@ pub use self::census::Census;
 pub(crate) use self::census::{CENSUS, FOLLOWS, RELAYS_DOWN, TALLY_FIELD, term_field};
 pub use self::field::{Field, FieldKind, MAX_FIELDS};
 pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
-pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES};
+pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES, ORDERS};
 pub use self::stateful::{MAX_STATE_LEN, Needs, RunContext, Stateful};
 use crate::{Run, StationId};
 

@@ -12,7 +12,7 @@ use crate::{Algorithm, Field, FieldKind, Member};
 pub(super) const FORM: &str = "orders[:BYTES]";
 
 /// The key of the orders in a result, whatever the room.
-pub(super) const ORDERS: &str = "orders";
+pub(crate) const ORDERS: &str = "orders";
 
 /// The field in which a station bids for the room.
 pub(crate) const BID_FIELD: &str = "order_bid";

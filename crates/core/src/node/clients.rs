@@ -118,8 +118,8 @@ impl Node {
         self.account.outbox.fate(id, |_| true).is_some()
     }
 
-    /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that. A run
-    /// that has started may still carry it.
+    /// Stops offering an order. Its [fate](Self::order_fate) says so once the disk has that, and is
+    /// [`OrderFate::Withdrawn`] once a run has committed it. A run that has started may still carry it.
     pub fn withdraw(&mut self, id: OrderId) {
         let fate = self.account.outbox.fate(id, |run| self.is_over(run));
         if let Some(OrderFate::Waiting | OrderFate::Carried(_)) = fate {
@@ -135,7 +135,12 @@ impl Node {
 
     /// The first run that could have carried an order that the disk has.
     pub fn order_given(&self, id: OrderId) -> Option<Run> {
-        self.account.saved_outbox.given(id)
+        Some(self.account.saved_outbox.given(id)?.run)
+    }
+
+    /// Its place among the station's orders with that first run.
+    pub fn order_place(&self, id: OrderId) -> Option<u32> {
+        Some(self.account.saved_outbox.given(id)?.place)
     }
 
     /// The text of an order that is still offered.

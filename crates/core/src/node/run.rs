@@ -177,6 +177,7 @@ impl Node {
                 .for_each(|it| it.hold_decision(*run, PackedDecision::of(decision)));
         }
         if self.fleet.is_rover(self.id) {
+            (proven.iter()).for_each(|(run, it)| self.account.learn_orders(*run, it));
             self.account.saver.save_proven(proven);
         }
         self.save_unproven();
@@ -193,6 +194,7 @@ impl Node {
         self.unproven.forget(run);
         (decision.result[FOLLOWS].as_u64()).inspect(|&it| self.prove_skip(run, it));
         if self.fleet.is_rover(self.id) {
+            self.account.learn_orders(run, &decision);
             self.account.saver.save_learned(run, decision);
         }
     }

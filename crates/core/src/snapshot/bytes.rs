@@ -114,7 +114,7 @@ impl Proposal {
         let is_down = |id| self.relays_down.binary_search(&id).is_ok().into();
         let stations = 0..fleet.class().stations as StationId;
         let extra = [stations.map(is_down).collect()];
-        (self.snapshot).pack(fleet, &(self.follows, &self.letters), &extra)
+        (self.snapshot).pack(fleet, &(self.follows, &self.letters, &self.notes), &extra)
     }
 
     /// Bytes after the proposal's own are ignored.
@@ -123,7 +123,7 @@ impl Proposal {
     }
 
     fn read(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
-        let (snapshot, (follows, letters), mut bits) = Snapshot::unpack(fleet, bytes)?;
+        let (snapshot, (follows, letters, notes), mut bits) = Snapshot::unpack(fleet, bytes)?;
         let run = Some(snapshot.run()?);
         let claimants = rovers(fleet).filter(|&id| snapshot.row(id).claimed == run);
         let down = (0..).zip(column::read(&mut bits, fleet.class().stations).ok()?);
@@ -135,6 +135,7 @@ impl Proposal {
             snapshot,
             follows,
             letters,
+            notes,
         })
     }
 

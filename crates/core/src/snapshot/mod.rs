@@ -8,6 +8,7 @@ mod batch;
 mod bytes;
 pub(crate) mod claim;
 pub(crate) mod decision;
+pub(crate) mod dispatches;
 pub(crate) mod entry;
 mod grid;
 pub(crate) mod handovers;
@@ -32,10 +33,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
+use self::dispatches::Dispatch;
 pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;
 pub(crate) use self::orders::Bundle;
-use self::orders::Dispatch;
 pub(crate) use self::proposal::{Papers, Proposal, WhyNot};
 pub(crate) use self::replica::Replica;
 pub(crate) use self::row_cipher::RowCipher;
@@ -179,11 +180,6 @@ impl Snapshot {
     #[inline]
     pub fn row(&self, id: StationId) -> Row {
         self.rows.get(id)
-    }
-
-    /// The orders of station `from` that this run carried, or whose arrival it knows of.
-    pub fn dispatches(&self, from: StationId) -> impl Iterator<Item = &Dispatch> {
-        self.dispatches.iter().filter(move |it| it.from == from)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Orders in a run: a sender's bundle, its bid for the room, and the receipts that follow.
+//! Orders in a run: a rover's bundle of letters and notes, and its bid for the room.
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -6,20 +6,11 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Standing, bid_field};
-use super::{Digest, Entry, Snapshot, hash};
+use super::entry::bid_field;
+use super::{Digest, Entry, hash};
 use crate::algorithms::BID_BITS;
 use crate::fleet::lengths::room::{MAX_SENDERS, ORDER_OVERHEAD};
 use crate::{Fleet, OrderId, Run, StationId};
-
-/// The most receipts that wait in the snapshot for senders that have not seen them.
-const MAX_RECEIPTS: usize = 64;
-
-/// The sender of the dispatch that stands for all the receipts that had no room. It has the last one's run.
-pub(crate) const FORGOTTEN: StationId = StationId::MAX;
-
-/// For so many runs after a rover was last heard, it is taken to be asleep or passing out of reach.
-pub(crate) const AWAITED_RUNS: Run = 32;
 
 const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
@@ -32,6 +23,9 @@ const WAIT_STEP: Run = 16;
 
 /// A bid gives its bundle's size in so many parts of the room.
 const PARTS: usize = 1 << SIZE_BITS;
+
+/// Stands for an order's id, addressee and text. A sender with a lost disk may take two orders with one id.
+pub(crate) type Content = [u8; 8];
 
 /// An order as it travels, and as a result shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,15 +51,10 @@ pub struct Moment {
 
 impl Moment {
     /// A greater place would take a byte more than a letter has room for.
-    const LAST_PLACE: u32 = 1023;
+    pub(crate) const LAST_PLACE: u32 = 1023;
 
-    /// A log that may lack earlier orders of its period leaves the places before this one to them.
-    pub(crate) const AFTER_A_LOSS: u32 = 512;
-
-    pub(crate) fn next(self) -> Self {
-        let place = Self::LAST_PLACE.min(self.place + 1);
-        Moment { place, ..self }
-    }
+    /// A start leaves the places before this one to the orders of its period that its log may lack.
+    pub(crate) const AFTER_A_START: u32 = 512;
 }
 
 impl From<u64> for Moment {
@@ -81,53 +70,70 @@ impl From<Moment> for u64 {
     }
 }
 
-/// One station's orders in one run.
+/// What a rover tells the fleet about an order. It takes the room of one with no text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// From an addressee whose entry cannot show that it holds the order.
+    Receipt(Receipt),
+    /// From the sender.
+    Withdrawal { content: Content },
+}
+
+/// An addressee has on its disk the result of a `run` that carried this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub from: StationId,
+    pub content: Content,
+    pub run: Run,
+    pub is_for_all: bool,
+}
+
+/// What may go in a bundle.
+#[derive(Clone, Copy)]
+pub(crate) enum Item<'a> {
+    Letter(&'a Letter),
+    Note(Note),
+}
+
+/// What one station sends in one run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Bundle {
     pub(super) letters: Vec<Letter>,
+    pub(super) notes: Vec<Note>,
     /// The run from which the first has waited, or a later one if it only takes spare room. It travels in
     /// the bid alone.
     #[serde(skip)]
     pub(super) since: Run,
 }
 
-/// An order that a run has carried.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Dispatch {
-    pub from: StationId,
-    pub to: Option<StationId>,
-    /// The letter's [content](Letter::content).
-    pub content: [u8; 8],
-    pub run: Run,
-    /// Once a later run has shown that it arrived: how many of its addressees did not say so.
-    pub unconfirmed: Option<u16>,
-}
-
-impl Dispatch {
-    /// Orders that share this arrive together, so one receipt will do for them all.
-    fn trip(&self) -> (StationId, Option<StationId>, Run) {
-        (self.from, self.to, self.run)
-    }
-}
-
 impl Letter {
-    /// Tells apart two orders with one id, which a sender with a lost disk may take.
-    pub fn content(&self) -> [u8; 8] {
-        (hash(&(self.to, &self.text)) ^ u64::from_le_bytes(self.id.0)).to_le_bytes()
+    pub fn content(&self) -> Content {
+        content(self.id, self.to, &self.text)
     }
 
-    fn size(&self) -> usize {
-        self.text.len() + ORDER_OVERHEAD
+    /// Whether `run` is after its last.
+    pub fn is_past(&self, run: Run) -> bool {
+        self.last_run.is_some_and(|last| last < run)
+    }
+}
+
+pub(crate) fn content(id: OrderId, to: Option<StationId>, text: &str) -> Content {
+    (hash(&(to, text)) ^ u64::from_le_bytes(id.0)).to_le_bytes()
+}
+
+impl Item<'_> {
+    fn size(self) -> usize {
+        match self {
+            Item::Letter(letter) => ORDER_OVERHEAD + letter.text.len(),
+            Item::Note(_) => ORDER_OVERHEAD,
+        }
     }
 }
 
 impl Bundle {
     /// Those of `waiting` that have waited longest, as far as they fit in the fleet's room. Each
     /// comes after the run from which it has waited.
-    pub fn fill<'a>(
-        fleet: &Fleet,
-        waiting: impl Iterator<Item = (Run, &'a Letter)>,
-    ) -> Option<Self> {
+    pub fn fill<'a>(fleet: &Fleet, waiting: impl Iterator<Item = (Run, Item<'a>)>) -> Option<Self> {
         let (room, mut size) = (room(fleet), 0);
         // A new epoch may have less room than an order was taken for.
         let mut waiting = Vec::from_iter(waiting.filter(|it| it.1.size() <= room));
@@ -137,8 +143,16 @@ impl Bundle {
             size += it.size();
             size <= room
         });
-        let letters = fitting.cloned().collect();
-        Some(Bundle { letters, since })
+        let (mut letters, mut notes) = (Vec::new(), Vec::new());
+        fitting.for_each(|item| match item {
+            Item::Letter(letter) => letters.push(letter.clone()),
+            Item::Note(note) => notes.push(note),
+        });
+        Some(Bundle {
+            letters,
+            notes,
+            since,
+        })
     }
 
     /// If it was due in a run that carried no order, either it or a better bid did not arrive. One that
@@ -156,7 +170,9 @@ impl Bundle {
         let steps = runs.saturating_sub(EXACT_WAIT).div_ceil(WAIT_STEP);
         let wait = (runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT) as u32;
         let lot = (hash(&(run, self)) >> (Digest::BITS - HASH_BITS)) as u32;
-        let size: usize = self.letters.iter().map(Letter::size).sum();
+        let notes = self.notes.iter().copied().map(Item::Note);
+        let items = self.letters.iter().map(Item::Letter).chain(notes);
+        let size: usize = items.map(Item::size).sum();
         let parts = (PARTS * size).div_ceil(room(fleet)).clamp(1, PARTS);
         let bid = wait << WAIT_SHIFT | (parts - 1) as u32;
         with_lot(bid, (lot << SIZE_BITS) as u8)
@@ -174,21 +190,6 @@ impl Bundle {
             return Vec::new();
         };
         Bundle::winners(entries.iter().map(|(id, entry)| (*id, entry.values[field])))
-    }
-
-    /// Its letters, less any that `snapshot` has a dispatch of.
-    pub(super) fn new_letters(
-        &self,
-        from: StationId,
-        snapshot: &Snapshot,
-    ) -> Vec<(StationId, Letter)> {
-        let is_new = |it: &&Letter| snapshot.dispatches(from).all(|d| d.content != it.content());
-        (self
-            .letters
-            .iter()
-            .filter(is_new)
-            .map(|it| (from, it.clone())))
-        .collect()
     }
 
     pub(super) fn winners(bids: impl Iterator<Item = (StationId, u32)>) -> Vec<(StationId, u32)> {
@@ -210,119 +211,6 @@ impl Bundle {
 pub(super) fn with_lot(bid: u32, lot: u8) -> u32 {
     let mask = ((1 << HASH_BITS) - 1) << SIZE_BITS;
     bid & !mask | (u32::from(lot) & mask).max(1 << SIZE_BITS)
-}
-
-impl Snapshot {
-    /// The last run that rover `id` entered. One that only another epoch had may have no row.
-    pub fn last_heard(&self, fleet: &Fleet, id: StationId) -> Option<Run> {
-        let row = fleet.is_rover(id).then(|| self.row(id))?;
-        row.name.run.max(row.claimed)
-    }
-
-    /// Whether it holds or awaits a receipt for this `letter`, which is then not to be offered. One may
-    /// stand for all that went to its addressee in the run that `carried` it.
-    pub fn expects_receipt(
-        &self,
-        fleet: &Fleet,
-        from: StationId,
-        letter: &Letter,
-        carried: Option<Run>,
-    ) -> bool {
-        let mut own = self.dispatches(from).filter(|it| {
-            it.content == letter.content() || (it.to, Some(it.run)) == (letter.to, carried)
-        });
-        own.any(|it| {
-            it.unconfirmed.is_some() || it.to.is_none_or(|to| self.awaits(fleet, to, it.run))
-        })
-    }
-
-    /// Whether rover `id` entered the recent `run`, and has yet to say that it committed that.
-    fn awaits(&self, fleet: &Fleet, id: StationId, run: Run) -> bool {
-        self.last_heard(fleet, id) == Some(run) && self.run() <= Some(run + AWAITED_RUNS)
-    }
-}
-
-/// Keeps the dispatches that `entries` show to have arrived, until their senders have seen that, and those
-/// whose addressees are awaited. A sender offers any other again.
-pub(super) fn confirm(
-    fleet: &Fleet,
-    (snapshot, follows): (&mut Snapshot, Option<Run>),
-    entries: &[(StationId, Standing)],
-) {
-    let standing = |id| Some(entries.iter().find(|it| it.0 == id)?.1);
-    let mut dispatches = core::mem::take(&mut snapshot.dispatches);
-    dispatches.retain_mut(|it| {
-        if it.from == FORGOTTEN {
-            return true;
-        }
-        let run = Some(it.run);
-        // The receipt was in the snapshot of this run, at the latest.
-        let shown_by = follows.min(Some(it.run + 1 + it.to.map_or(0, |_| AWAITED_RUNS)));
-        // Only a later row shows the sender that a disk which it gets back is too old to know.
-        // One that sleeps between runs is never an owner, and writes its row by a claim.
-        let has_seen = |sender: Standing| {
-            sender.committed() >= shown_by
-                && (sender.is_owner || snapshot.row(it.from).name.run > shown_by)
-        };
-        let is_known = it.unconfirmed.is_some() && standing(it.from).is_some_and(has_seen);
-        it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
-            Some(to) => (standing(to)?.committed() == run).then_some(0),
-            None => {
-                let holders = entries
-                    .iter()
-                    .filter(|it| it.1.committed() == run)
-                    .map(|it| it.0);
-                let count = holders.clone().count();
-                // Added rovers that have yet to come are no voters.
-                (count >= fleet.quorum() || snapshot.header()?.is_quorum(fleet.link(), holders))
-                    .then(|| (fleet.rovers() - count) as u16)
-            }
-        });
-        let is_awaited = |to| standing(to).is_none() && snapshot.awaits(fleet, to, it.run);
-        (it.unconfirmed.is_some() || it.to.is_some_and(is_awaited))
-            && !is_known
-            && fleet.is_rover(it.from)
-    });
-    if dispatches.len() > MAX_RECEIPTS {
-        let has_twin = |at: usize| {
-            dispatches[at + 1..]
-                .iter()
-                .any(|it| it.trip() == dispatches[at].trip())
-        };
-        let mut places = Vec::from_iter(0..dispatches.len());
-        places.sort_by_key(|&at| {
-            (
-                dispatches[at].from != FORGOTTEN,
-                dispatches[at].unconfirmed.is_some(),
-                !has_twin(at),
-            )
-        });
-        // A sender that missed the carrying run cannot tell twins, so those leave the sign too.
-        places.truncate(dispatches.len() + 1 - MAX_RECEIPTS);
-        forget(&mut dispatches, |at, _| places.contains(&at));
-    }
-    snapshot.dispatches = dispatches;
-}
-
-/// Drops the dispatches at the places that have no room, and leaves a sign of that.
-pub(super) fn forget(dispatches: &mut Vec<Dispatch>, goes: impl Fn(usize, &Dispatch) -> bool) {
-    let mut last = None;
-    for (at, it) in core::mem::take(dispatches).into_iter().enumerate() {
-        match it.from == FORGOTTEN || goes(at, &it) {
-            true => last = last.max(Some(it.run)),
-            false => dispatches.push(it),
-        }
-    }
-    if let Some(run) = last {
-        let sign = Dispatch {
-            from: FORGOTTEN,
-            to: None,
-            content: [0; 8],
-            run,
-            unconfirmed: Some(0),
-        };
-        dispatches.insert(0, sign);
-    }
 }
 
 fn room(fleet: &Fleet) -> usize {

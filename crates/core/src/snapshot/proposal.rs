@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::claim::{Claim, Salt};
 use super::entry::{Standing, bid_field, clear};
 use super::handovers;
-use super::orders::{self, Letter};
+use super::orders::{Letter, Note};
 use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
@@ -28,6 +28,8 @@ pub(crate) struct Proposal {
     pub(super) claims: Vec<(StationId, Salt)>,
     pub(super) letters: Vec<(StationId, Letter)>,
     pub(super) relays_down: Vec<StationId>,
+    /// Each after its author.
+    pub(super) notes: Vec<(StationId, Note)>,
 }
 
 /// What a proposal is drafted from.
@@ -120,7 +122,21 @@ impl Proposal {
     /// Whether it carries no order, though no receipts took their room.
     pub fn leaves_orders_room(&self) -> bool {
         let mut dispatches = self.snapshot.dispatches.iter();
-        self.letters.is_empty() && dispatches.all(|it| Some(it.run) != self.follows)
+        self.letters.is_empty()
+            && self.notes.is_empty()
+            && dispatches.all(|it| Some(it.run) != self.follows)
+    }
+
+    pub fn has_note(&self, author: StationId, note: Note) -> bool {
+        self.notes.contains(&(author, note))
+    }
+
+    /// Carries a bundle of rover `from`, less the letters that are on their way, have arrived or are withdrawn.
+    pub(super) fn carry(&mut self, from: StationId, bundle: &Bundle) {
+        let letters = bundle.letters.iter();
+        let admitted = letters.filter(|it| self.snapshot.admits(from, it));
+        self.letters.extend(admitted.map(|it| (from, it.clone())));
+        self.notes.extend(bundle.notes.iter().map(|&it| (from, it)));
     }
 
     pub fn follows(&self) -> Option<Run> {
@@ -216,15 +232,18 @@ impl Proposal {
             handovers,
         };
         let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
-        orders::confirm(fleet, (&mut snapshot, base.run()), &standings);
-        let letters = letters(fleet, &snapshot, papers);
-        Proposal {
+        snapshot.confirm(fleet, base.run(), &standings);
+        let bundles = bundles(fleet, &snapshot, papers);
+        let mut proposal = Proposal {
             snapshot,
             follows: base.run(),
             claims,
-            letters,
+            letters: Vec::new(),
             relays_down: papers.relays_down.to_vec(),
-        }
+            notes: Vec::new(),
+        };
+        (bundles.into_iter()).for_each(|(from, bundle)| proposal.carry(from, bundle));
+        proposal
     }
 }
 
@@ -257,9 +276,12 @@ fn adopted_runs(
     runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))
 }
 
-/// The letters of the bundles that fit, of those at hand whose senders are members, less any that
-/// have arrived.
-fn letters(fleet: &Fleet, snapshot: &Snapshot, papers: Papers<'_>) -> Vec<(StationId, Letter)> {
+/// The bundles that fit, of those at hand whose senders are members.
+fn bundles<'a>(
+    fleet: &Fleet,
+    snapshot: &Snapshot,
+    papers: Papers<'a>,
+) -> Vec<(StationId, &'a Bundle)> {
     let (Some(run), Some(field)) = (snapshot.run(), bid_field(fleet)) else {
         return Vec::new();
     };
@@ -271,15 +293,8 @@ fn letters(fleet: &Fleet, snapshot: &Snapshot, papers: Papers<'_>) -> Vec<(Stati
     bidders.retain(|&(from, entry)| {
         snapshot.row(from).name.run == Some(run) && bundle(from, entry.values[field]).is_some()
     });
-    let mut letters = Vec::new();
-    for (from, bid) in Bundle::wanted(fleet, &bidders) {
-        letters.extend(
-            bundle(from, bid)
-                .into_iter()
-                .flat_map(|it| it.new_letters(from, snapshot)),
-        );
-    }
-    letters
+    let wanted = Bundle::wanted(fleet, &bidders).into_iter();
+    Vec::from_iter(wanted.filter_map(|(from, bid)| Some((from, bundle(from, bid)?))))
 }
 
 impl Head {

@@ -6,8 +6,9 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::dispatches::Dispatch;
 use super::entry::{Standing, bid_field, clear};
-use super::orders::{self, Dispatch};
+use super::orders;
 use super::rows::{Row, Rows, rovers};
 use super::sealed::{SealedEntry, SealedProposal, SealedState, mark_of, voters, words};
 use super::{Batch, Bundle, Entry, Proposal, Snapshot, count};
@@ -154,20 +155,22 @@ impl RowCipher {
         (proposal.snapshot.states, proposal.snapshot.dispatches) =
             (names().map(state).collect(), dispatches);
         proposal.owe_steps(unsettled);
-        orders::confirm(fleet, (&mut proposal.snapshot, proposal.follows), standings);
+        if let Some(&last) = unsettled
+            .iter()
+            .max()
+            .filter(|_| bid_field(fleet).is_some())
+        {
+            proposal.snapshot.forget_withdrawals_of(last);
+        }
+        (proposal.snapshot).confirm(fleet, proposal.follows, standings);
         for bytes in &enclosed.bundles {
             let opened: Option<(Run, StationId, Bundle)> = self.open(Kind::Bundle, bytes);
             if let Some((_, from, bundle)) = opened.filter(|it| it.0 == run) {
-                proposal
-                    .letters
-                    .extend(bundle.new_letters(from, &proposal.snapshot));
+                proposal.carry(from, &bundle);
             }
         }
-        let follows = proposal.follows;
         if enclosed.is_brief {
-            orders::forget(&mut proposal.snapshot.dispatches, |_, it| {
-                Some(it.run) != follows
-            });
+            proposal.snapshot.forget_dispatches_but(proposal.follows);
         }
         Some(proposal)
     }

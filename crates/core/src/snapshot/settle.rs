@@ -4,7 +4,6 @@ use alloc::vec::Vec;
 
 use serde_json::{Value, json};
 
-use super::orders::Dispatch;
 use super::rows::rovers;
 use super::{Proposal, Snapshot};
 use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, shown};
@@ -35,6 +34,9 @@ impl Proposal {
                 snapshot.states = context.states;
             }
         }
+        for &(author, note) in &self.notes {
+            snapshot.take_note(fleet, author, note, run);
+        }
         let shown = self.letters.iter().map(|(from, it)| {
             let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given.run, it.last_run);
             let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run});
@@ -60,13 +62,9 @@ impl Proposal {
         for (name, state) in &mut snapshot.states {
             *state = context.states.remove(name).unwrap_or_default();
         }
-        (snapshot.dispatches).extend(self.letters.iter().map(|(from, letter)| Dispatch {
-            from: *from,
-            to: letter.to,
-            content: letter.content(),
-            run,
-            unconfirmed: None,
-        }));
+        for (from, letter) in &self.letters {
+            snapshot.dispatch(*from, letter, run);
+        }
         (snapshot, Some(decision))
     }
 }

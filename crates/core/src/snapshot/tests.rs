@@ -140,7 +140,11 @@ fn two_orders_with_one_bid_make_proposals_with_different_digests() {
             to: None,
             text: format!("go to {number:05}"),
         }];
-        Bundle { letters, since: 0 }
+        Bundle {
+            letters,
+            notes: Vec::new(),
+            since: 0,
+        }
     };
     let bid = bundle(0).bid(&fleet, 0);
     let twin = (1..).map(bundle).find(|it| it.bid(&fleet, 0) == bid);
@@ -286,7 +290,10 @@ fn the_longer_wait_has_the_greater_bid() {
             to: None,
             text: "go".into(),
         };
-        let bundle = Bundle::fill(&fleet, [(run - wait, &letter)].into_iter());
+        let bundle = Bundle::fill(
+            &fleet,
+            [(run - wait, orders::Item::Letter(&letter))].into_iter(),
+        );
         bundle.unwrap().bid(&fleet, run)
     };
     assert!((0..127).all(|wait| bid(wait) < bid(wait + 1)));

@@ -1,8 +1,9 @@
 use alloc::sync::Arc;
 
 use super::claim::{Basis, Claim};
+use super::dispatches::{Dispatch, Stage};
 use super::entry::bid_field;
-use super::orders::{Dispatch, Letter};
+use super::orders::{Item, Letter};
 use super::rows::{Name, RowSalt};
 use super::*;
 use crate::algorithms::Values;
@@ -65,7 +66,8 @@ impl Table {
             text: "go".repeat(1 + self.secret as usize),
         };
         let field = bid_field(&self.fleet).filter(|_| Run::from(id) % 20 == run % 20);
-        let bundle = field.and_then(|_| Bundle::fill(&self.fleet, [(run, &letter)].into_iter()));
+        let bundle = field
+            .and_then(|_| Bundle::fill(&self.fleet, [(run, Item::Letter(&letter))].into_iter()));
         if let Some((field, bundle)) = field.zip(bundle.as_ref()) {
             values[field] = bundle.bid(&self.fleet, run);
         }
@@ -336,7 +338,7 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
             to: None,
             content: [nth; 8],
             run: 0,
-            unconfirmed: Some(0),
+            stage: Stage::Arrived { unconfirmed: 0 },
         }));
     table
         .replica
@@ -344,7 +346,7 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
     let [whole, cut] = [0, 10].map(|bytes| cut_by(table, bytes));
     assert!(whole.snapshot.dispatches.len() > 60 && whole.letters.len() == 2);
     assert_eq!((cut.snapshot.dispatches.len(), cut.letters.len()), (3, 0));
-    assert_eq!(cut.snapshot.dispatches(super::orders::FORGOTTEN).count(), 1);
+    assert_eq!(cut.snapshot.forgotten_receipts(), Some(0));
 }
 
 /// About the run of a radio that counts from GPS time. Every rover of a [`Table`] claims in it.

@@ -10,7 +10,7 @@ use crate::snapshot::orders::Moment;
 use crate::storage::log::Log;
 use crate::{OrderId, Run, StationId, Time};
 
-/// The most orders that wait at one station.
+/// The most orders that wait at one station for one addressee.
 pub(crate) const MAX_WAITING: usize = 64;
 
 /// The value of [`Record::Head`](crate::Record).
@@ -52,8 +52,7 @@ pub struct Lineage {
     pub home: Option<u64>,
     /// No earlier run can be the next, as the keys at a start and the clock since then have shown.
     pub sure_next_run: Run,
-    /// The latest orders and withdrawals, so that one which is sent again keeps its place, or stays
-    /// withdrawn. Oldest first.
+    /// The latest orders that are not withdrawn, so that one which is sent again keeps its place. Oldest first.
     pub moments: Vec<(OrderId, Moment)>,
     /// If the log is a backup from a wrong clock: the earliest run that can truly have been next then.
     #[serde(skip)]

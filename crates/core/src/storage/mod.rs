@@ -3,7 +3,6 @@
 pub(crate) mod endorsements;
 pub(crate) mod lineage;
 pub(crate) mod log;
-mod moments;
 pub(crate) mod outbox;
 pub(crate) mod outcome;
 pub(crate) mod saver;

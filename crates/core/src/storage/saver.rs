@@ -334,6 +334,11 @@ impl Saver {
         self.waiting.is_due = true;
     }
 
+    /// The same, with whichever write comes next.
+    pub fn save_record_later(&mut self, (record, bytes): (Record, Vec<u8>)) {
+        self.waiting.records.insert(record, bytes);
+    }
+
     /// Lets a failed write be tried once more. A full disk must not keep the station spinning.
     pub fn allow_retry(&mut self) {
         self.retry = true;

@@ -31,6 +31,8 @@ pub enum Record {
     Learned(Run),
     /// The orders that wait for a run.
     Outbox,
+    /// What of those must outlive the store.
+    OrderLog,
     /// The runs that the snapshot builds on, though they were not known to have committed.
     Adopted,
     /// The runs that the station saved and did not commit, since its last commit.
@@ -69,6 +71,7 @@ impl Record {
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
+            Record::OrderLog => (28, 0),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
             Record::Handovers => (20, 0),
@@ -90,6 +93,7 @@ impl Record {
             Snapshot,
             LinkEstimates,
             Outbox,
+            OrderLog,
             Adopted,
             Unproven,
             Handovers,
@@ -104,7 +108,10 @@ impl Record {
     /// Whether it is part of the log. A driver keeps a second copy of that beside the identity, where
     /// no backup of the store replaces it. A start takes one of the two whole.
     pub fn is_log(self) -> bool {
-        matches!(self, Record::Log | Record::Input(_) | Record::Session(_))
+        matches!(
+            self,
+            Record::Log | Record::OrderLog | Record::Input(_) | Record::Session(_)
+        )
     }
 
     /// Whether it is part of the snapshot. A driver keeps that with the log's second copy, since nobody else

@@ -46,6 +46,7 @@ impl<D: Drive> World<D> {
                     text,
                     last_run,
                     given: None,
+                    place: None,
                 };
                 (self.senders).push(Sender::new(station, order, &self.witness));
             }

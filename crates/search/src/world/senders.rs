@@ -40,8 +40,9 @@ impl Sender {
         let Some(fate) = node.order_fate(self.order.id) else {
             return match sim.order(station, self.order.clone()) {
                 Ok(())
-                | Err(OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime | OrderRefusal::Busy) =>
-                    {}
+                | Err(
+                    OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime | OrderRefusal::Busy(_),
+                ) => {}
                 Err(OrderRefusal::TooLate(_) | OrderRefusal::NotARover(_)) => self.is_open = false,
                 Err(refusal) => witness.flaw(station, format!("refused an order: {refusal}")),
             };
@@ -49,8 +50,12 @@ impl Sender {
         if self.fate.replace(fate) == Some(fate) {
             return;
         }
-        self.is_open = matches!(fate, OrderFate::Waiting | OrderFate::Carried(_));
+        self.is_open = matches!(
+            fate,
+            OrderFate::Waiting | OrderFate::Carried(_) | OrderFate::Withdrawing
+        );
         let (what, told) = match fate {
+            OrderFate::Withdrawing => ("withdrawals asked for", ToldOrder::Withdrawing),
             OrderFate::Waiting => ("orders taken", ToldOrder::Waiting),
             OrderFate::Carried(run) => ("orders carried", ToldOrder::Carried { run }),
             OrderFate::Delivered { run, unconfirmed } => (

@@ -211,53 +211,6 @@ fn known_issue_a_copy_s_input_has_a_fate_after_its_original_has_lost_its_log() {
     assert_known(taken_before_a_first_commit(true).0);
 }
 
-#[test]
-#[should_panic(expected = "it is carried")]
-fn known_issue_a_withdrawn_order_stays_so_after_a_lost_log() {
-    let mut fleet = Fleet::new();
-    let (given, id) = (Some(fleet.next_run()), fleet.order());
-    fleet.0[X].call(|node, _| node.withdraw(id));
-    fleet.wipe(Lost);
-    fleet.play(2);
-    fleet
-        .0
-        .order(
-            X,
-            Order {
-                given,
-                ..order("go")
-            },
-        )
-        .unwrap();
-    fleet.play(3);
-    let fate = fleet.0[X].node.order_fate(id);
-    assert!(
-        !matches!(fate, Some(OrderFate::Delivered { .. })),
-        "it is carried"
-    );
-}
-
-#[test]
-fn another_text_under_a_withdrawn_key_is_refused_after_a_lost_store() {
-    let mut fleet = Fleet::new();
-    let id = fleet.order();
-    fleet.0[X].call(|node, _| node.withdraw(id));
-    fleet.wipe(Kept);
-    fleet.play(2);
-    let answer = fleet.0.order(
-        X,
-        Order {
-            id,
-            ..order("stay")
-        },
-    );
-    assert!(answer.is_err());
-    let fate = fleet.0[X].node.order_fate(id);
-    assert_ne!(fate, Some(OrderFate::Withdrawn), "it is called withdrawn");
-    fleet.0.order(X, Order { id, ..order("go") }).unwrap();
-    assert_eq!(fleet.0[X].node.order_fate(id), Some(OrderFate::Withdrawn));
-}
-
 /// Both fleets draw the same salt for X's restart.
 #[test]
 #[should_panic(expected = "a counted input is gone")]

@@ -4,6 +4,7 @@ mod attempts;
 mod histories;
 mod late_wipes;
 mod limits;
+mod orders;
 mod replacements;
 mod resends;
 mod seasons;
@@ -18,8 +19,8 @@ mod wrong_clocks;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quiet_mesh_core::{
-    Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Recovery,
-    Refusal, Run, Slot, Stamp, StationId, Time, Tracked,
+    Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, OrderRefusal, Receipt,
+    Recovery, Refusal, Run, Slot, Stamp, StationId, Time, Tracked,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
 use quiet_mesh_sim::{Disk, Host, Sim, WriteFault};
@@ -297,6 +298,7 @@ fn order(text: &str) -> Order {
         text: text.into(),
         last_run: None,
         given: None,
+        place: None,
     }
 }
 

@@ -283,6 +283,7 @@ impl Host {
                     text: ORDER.to_owned(),
                     last_run: None,
                     given: None,
+                    place: None,
                 };
                 self.station.node.order(order).unwrap();
             }

@@ -76,6 +76,7 @@ pub fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
         text,
         last_run: None,
         given: None,
+        place: None,
     }
 }
 

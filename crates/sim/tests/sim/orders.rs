@@ -236,7 +236,7 @@ fn an_order_is_acknowledged_only_from_the_disk_and_a_bad_one_is_refused() {
         assert_eq!(sim.order(0, bad), Err(refusal));
     }
     let answers = (0..64).map(|key| sim.order(0, order(&key.to_string(), None, 1)));
-    assert!(answers.filter_map(Result::err).eq([OrderRefusal::Busy]));
+    assert!(answers.filter_map(Result::err).eq([OrderRefusal::Busy(64)]));
     let plain = fleet(24, "census").order(0, order("a", None, 1));
     assert_eq!(plain, Err(OrderRefusal::NoRoom));
 }
@@ -387,7 +387,7 @@ fn no_fate_changes_before_a_deadline_and_a_withdrawn_order_does_not_reopen() {
     sim.medium().set_cuts(&[]);
 
     let cutoff_slot = sim.fleet().timing().cutoff_slot;
-    let (carried, withdrawn) = (Some(OrderFate::Carried(0)), Some(OrderFate::Withdrawn));
+    let (carried, withdrawn) = (Some(OrderFate::Carried(0)), Some(OrderFate::Withdrawing));
     let fates = |sim: &Sim| keys.map(|key| fate(sim, 0, key));
     sim.play_to(cutoff_slot, &mut ());
     let guard = sim.time();

@@ -1,6 +1,6 @@
 //! Orders for rovers that come and go.
 
-use quiet_mesh_core::{Order, OrderFate, Run};
+use quiet_mesh_core::{Order, OrderFate, OrderId, OrderRefusal, Run};
 use quiet_mesh_sim::Sim;
 
 use crate::fenced_orders::camp;
@@ -148,14 +148,138 @@ fn more_orders_than_the_snapshot_has_room_for_await_a_sleeper_together() {
 }
 
 #[test]
-#[should_panic(expected = "it has arrived")]
-fn known_issue_an_order_that_its_addressee_only_learns_is_delivered() {
+fn an_order_that_its_addressee_only_learns_is_delivered() {
+    for away in [1, 5] {
+        for mut sim in [camp(), fleet(8, ALL)] {
+            play(&mut sim);
+            let run = send(&mut sim, Some(1));
+            stay_away(&mut sim, away);
+            for _ in 0..5 {
+                play(&mut sim);
+                // After a longer absence it had expired before its addressee learned it.
+                assert!(away > 1 || fate(&sim, 0, "a") != Some(OrderFate::Expired));
+            }
+            let learned = sim[7].node.learned(run, &sim[7].store).unwrap().unwrap();
+            assert_eq!(learned.result["orders"][0]["to"], 7);
+            assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+        }
+    }
+}
+
+#[test]
+fn so_is_one_whose_addressee_commits_the_next_run_without_entering_it() {
+    let mut restarts_that_commit = 0;
+    for blocks in 1..6 {
+        let mut sim = fleet(8, ALL);
+        play(&mut sim);
+        let run = send(&mut sim, Some(1));
+        play(&mut sim);
+        sim.crash(7);
+        sim.play_to(blocks * sim.fleet().timing().block_slots, &mut ());
+        sim.restart(7).unwrap();
+        let next = sim.play_run(&mut ());
+        restarts_that_commit += committed(&sim, 7, next).iter().count();
+        for _ in 0..4 {
+            assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
+            play(&mut sim);
+        }
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+    }
+    assert!(restarts_that_commit > 0);
+}
+
+#[test]
+fn rovers_that_take_turns_confirm_an_order_to_all() {
+    for runs in [None, Some(1), Some(20)] {
+        for mut sim in [camp(), fleet(8, ALL)] {
+            play(&mut sim);
+            let first = sim.time().next_run();
+            let sent = Order {
+                last_run: runs.map(|it| first + it - 1),
+                ..order("a", None, 14)
+            };
+            sim.order(0, sent).unwrap();
+            // No two runs in a row share a quorum.
+            for apart in [2..5, 5..8, 2..5, 5..8] {
+                sim.medium()
+                    .set_cuts(&Vec::from_iter(apart.map(|id| vec![id])));
+                sim.play_run(&mut ());
+                assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
+            }
+            let told = fate(&sim, 0, "a");
+            assert!(
+                matches!(told, Some(OrderFate::Delivered { .. })),
+                "{told:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn those_that_only_learn_an_order_to_all_add_up_to_a_majority() {
     let mut sim = fleet(8, ALL);
+    let sent = Order {
+        last_run: Some(0),
+        ..order("a", None, 14)
+    };
+    sim.order(0, sent).unwrap();
+    commit_alone(&mut sim, 0);
+    for _ in 0..5 {
+        assert_eq!(play(&mut sim)["orders"], serde_json::json!([]));
+        assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
+    }
+    assert_eq!(fate(&sim, 0, "a"), delivered(0, 3));
+}
+
+#[test]
+fn an_order_is_not_called_withdrawn_while_its_addressee_may_hold_it() {
+    for mut sim in [camp(), fleet(8, ALL)] {
+        let run = send(&mut sim, None);
+        play(&mut sim);
+        sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
+        stay_away(&mut sim, 3);
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Withdrawing));
+        play(&mut sim);
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+    }
+}
+
+#[test]
+fn orders_for_rovers_that_are_gone_hold_up_no_other() {
+    let mut sim = fleet(16, "census orders");
+    (10..16).for_each(|id| sim.crash(id));
     play(&mut sim);
-    let run = send(&mut sim, Some(1));
-    stay_away(&mut sim, 1);
-    (0..3).for_each(|_| _ = play(&mut sim));
-    let learned = sim[7].node.learned(run, &sim[7].store).unwrap().unwrap();
-    assert_eq!(learned.result["orders"][0]["to"], 7);
-    assert_eq!(fate(&sim, 0, "a"), delivered(run, 0), "it has arrived");
+    let mut refusals = Vec::new();
+    for (to, nth) in (10..16).flat_map(|to| (0..65).map(move |nth| (to, nth))) {
+        let answer = sim.order(0, order(&format!("{to} {nth}"), Some(to), 512));
+        refusals.extend(answer.err());
+    }
+    refusals.dedup();
+    assert_eq!(refusals, [64, 4].map(OrderRefusal::Busy));
+    play(&mut sim);
+    for (from, to) in [(0, None), (0, Some(3)), (1, None)] {
+        let sent = order(&format!("{to:?}"), to, 512);
+        sim.order(from, sent.clone()).unwrap();
+        assert_eq!(play(&mut sim)["orders"][0]["text"], sent.text);
+    }
+}
+
+#[test]
+fn a_receipt_and_a_withdrawal_change_nothing_that_a_post_hears() {
+    let [quiet, busy] = [false, true].map(|is_busy| {
+        let mut sim = fleet(8, ALL);
+        play(&mut sim);
+        let run = is_busy.then(|| send(&mut sim, Some(1)));
+        stay_away(&mut sim, 1);
+        sim.medium().set_cuts(&[]);
+        if is_busy {
+            sim.order(1, order("b", None, 1)).unwrap();
+            sim[1].call(|node, _| node.withdraw(OrderId::of_key("b")));
+        }
+        let heard = [(); 4].map(|()| overhear(&mut sim));
+        assert_eq!(fate(&sim, 0, "a"), run.and_then(|run| delivered(run, 0)));
+        assert_eq!(fate(&sim, 1, "b"), is_busy.then_some(OrderFate::Withdrawn));
+        heard
+    });
+    assert_eq!(quiet, busy);
 }

@@ -14,6 +14,7 @@ pub(super) fn order(order: NewOrder) -> Order {
         text: order.text,
         last_run: order.last_run,
         given: order.given,
+        place: order.place,
     }
 }
 
@@ -25,19 +26,24 @@ pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
             OrderStatus::Delivered { run, unconfirmed }
         }
         Some(OrderFate::Expired) => OrderStatus::Expired,
+        Some(OrderFate::Withdrawing) => OrderStatus::Withdrawing,
         Some(OrderFate::Withdrawn) => OrderStatus::Withdrawn,
         Some(OrderFate::Unknown) => OrderStatus::Unknown,
         None => OrderStatus::NoRecord,
     };
-    let given = node.order_given(id);
-    OrderReport { id, status, given }
+    OrderReport {
+        id,
+        status,
+        given: node.order_given(id),
+        place: node.order_place(id),
+    }
 }
 
 impl From<OrderRefusal> for Failure {
     fn from(refusal: OrderRefusal) -> Self {
         let cause = match refusal {
             OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime => Cause::NoTimeLock,
-            OrderRefusal::Busy => Cause::Busy,
+            OrderRefusal::Busy(_) => Cause::Busy,
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,
             OrderRefusal::KeyReused => Cause::KeyReused,

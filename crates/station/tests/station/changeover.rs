@@ -88,7 +88,7 @@ fn all_that_clients_are_told_while_epochs_change_on_a_slow_disk_stays_true() {
                 let is_changing = client.status().unwrap().clock.is_none();
                 let key = is_changing.then(|| spare.lock().unwrap().pop()).flatten();
                 let id = OrderId::of_key(key.as_deref().unwrap_or("none"));
-                if client.withdraw(id).unwrap().status == OrderStatus::Withdrawn {
+                if client.withdraw(id).unwrap().status == OrderStatus::Withdrawing {
                     withdrawn.extend(key);
                 }
             }
@@ -108,8 +108,14 @@ fn all_that_clients_are_told_while_epochs_change_on_a_slow_disk_stays_true() {
             site.start_stations([0]);
         }
         let status = |key: &String| site.order_status(0, OrderId::of_key(key));
-        assert!(kept.iter().map(status).all(OrderStatus::is_open));
-        assert!((withdrawn.iter().map(status)).all(|it| it == OrderStatus::Withdrawn));
+        assert!(kept.iter().map(status).all(OrderStatus::is_offered));
+        assert!(
+            (withdrawn.iter().map(status)).all(|it| [
+                OrderStatus::Withdrawing,
+                OrderStatus::Withdrawn
+            ]
+            .contains(&it))
+        );
         assert_eq!(site.status(0).input[0].value, Some(inputs.len() as u32));
     }
     let is_repeat = |key: &String| site.offer(0, 1, Some(key)).unwrap().repeat;

@@ -72,7 +72,7 @@ fn an_order_that_is_withdrawn_or_past_its_last_run_never_arrives() {
     let send = |site: &Site, order| site.client(0).order(&order);
     let withdrawn = send(&site, order("withdrawn", None)).unwrap().id;
     let report = site.client(0).withdraw(withdrawn).unwrap();
-    assert_eq!(report.status, OrderStatus::Withdrawn);
+    assert_eq!(report.status, OrderStatus::Withdrawing);
     let expired = send(&site, order("expired", Some(0))).unwrap().id;
     send(&site, order("kept", Some(3))).unwrap();
     site.stop(0);
@@ -197,32 +197,44 @@ fn no_withdrawn_order_comes_back_after_a_lost_store_however_many_there_were() {
             .map(|it| site.client(0).order(it).unwrap().status),
     );
     assert_eq!(statuses[..6], [OrderStatus::Unknown; 6]);
-    assert_eq!(statuses[6..70], [OrderStatus::Withdrawn; 64]);
-    site.play_through(3);
+    assert_eq!(statuses[6..70], [OrderStatus::Withdrawing; 64]);
+    site.play_through(5);
+    let last = site.client(0).order(&orders[69]).unwrap();
+    assert_eq!(last.status, OrderStatus::Withdrawn);
     assert_eq!(texts(&site, 1), ["kept"]);
 }
 
 #[test]
-fn a_copied_folder_offers_only_the_orders_that_it_has_taken_itself() {
-    let mut site = Site::start(&with_orders(rovers(4)));
-    let withdrawn = site
-        .client(0)
-        .order(&NewOrder::new("rim", Some(1)))
-        .unwrap()
-        .id;
-    site.stop(0);
-    copy_folder(site.folder(0).path(), &site.path("copy"));
-    site.start_stations([0]);
-    site.client(0).withdraw(withdrawn).unwrap();
-    site.stop(0);
-    std::fs::remove_dir_all(site.folder(0).path()).unwrap();
-    std::fs::rename(site.path("copy"), site.folder(0).path()).unwrap();
-    site.start_stations([0]);
-    site.order(0, "camp", Some(1));
-    site.start_stations([0]);
-    site.play_through(3);
-    assert_eq!(texts(&site, 1), ["camp"]);
-    assert_eq!(site.order_status(0, withdrawn), OrderStatus::Unknown);
+fn a_moved_folder_offers_its_open_orders_unless_a_run_has_withdrawn_them() {
+    for has_original_run_on in [false, true] {
+        let mut site = Site::start(&with_orders(rovers(4)));
+        site.play_through(0);
+        let order = site.client(0).order(&NewOrder::new("rim", Some(1)));
+        let id = order.unwrap().id;
+        site.stop(0);
+        copy_folder(site.folder(0).path(), &site.path("copy"));
+        if has_original_run_on {
+            site.start_stations([0]);
+            site.client(0).withdraw(id).unwrap();
+            site.play_through(2);
+            assert_eq!(site.order_status(0, id), OrderStatus::Withdrawn);
+            site.stop(0);
+        }
+        std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+        std::fs::rename(site.path("copy"), site.folder(0).path()).unwrap();
+        site.start_stations([0]);
+        site.play_through(7);
+        let status = site.order_status(0, id);
+        if has_original_run_on {
+            assert_eq!((status, texts(&site, 1).len()), (OrderStatus::Withdrawn, 0));
+        } else {
+            assert!(
+                matches!(status, OrderStatus::Delivered { .. }),
+                "{status:?}"
+            );
+            assert_eq!(texts(&site, 1), ["rim"]);
+        }
+    }
 }
 
 #[test]
@@ -287,5 +299,9 @@ fn the_delivery_of_an_order_that_was_withdrawn_ends_after_a_lost_log() {
     std::fs::remove_file(site.file(0, "identity/own-entry")).unwrap();
     site.start_stations([0]);
     let report = client.deliver_order(&order, Duration::ZERO);
+    assert_eq!(report.unwrap().status, OrderStatus::Withdrawing);
+    site.play_through(3);
+    let report = client.deliver_order(&order, Duration::ZERO);
     assert_eq!(report.unwrap().status, OrderStatus::Withdrawn);
+    assert!(texts(&site, 1).is_empty());
 }

@@ -186,6 +186,7 @@ fn a_fleet_upgraded_in_mid_season_keeps_its_tallies_state_orders_and_results() {
                 text: text.into(),
                 last_run: None,
                 given: None,
+                place: None,
             };
             assert_eq!(sim.order(0, again), answer);
         }

@@ -14,7 +14,7 @@ use crate::daemon::State;
 impl Handlers {
     pub(super) async fn order(&self, order: NewOrder) -> Answer {
         self.check_store()?;
-        let has_key = order.key.is_some();
+        let (has_key, is_withdrawn) = (order.key.is_some(), order.withdrawn);
         let order = orders::order(order);
         let id = order.id;
         {
@@ -24,18 +24,27 @@ impl Handlers {
             }
         }
         let is_unsaved = |status| status == OrderStatus::NoRecord;
+        let take = |state: &mut State| {
+            let taken = state.node.order(order);
+            taken.inspect(|()| {
+                if is_withdrawn {
+                    state.node.withdraw(id)
+                }
+            })
+        };
         if has_key {
             if !self.shared.lock().node.has_order(id) {
                 self.confirm_run().await?;
             }
-            self.shared.update(|state| state.node.order(order))?;
-            return self.saved_order(id, is_unsaved).await;
+            self.shared.update(take)?;
+            let is_old = |it: OrderStatus| is_unsaved(it) || is_withdrawn && it.is_offered();
+            return self.saved_order(id, is_old).await;
         }
         // Nothing would tell its client's next attempt from a second order, and a write that has
         // begun may land. So it is refused before it is taken, or not at all.
         self.try_disk().await?;
         self.confirm_run().await?;
-        self.shared.update(|state| state.node.order(order))?;
+        self.shared.update(take)?;
         loop {
             match orders::report(&self.shared.lock().node, id) {
                 report if is_unsaved(report.status) => {}
@@ -47,8 +56,8 @@ impl Handlers {
 
     pub(super) async fn withdraw(&self, id: OrderId) -> Answer {
         self.shared.update(|state| state.node.withdraw(id));
-        let response = self.saved_order(id, OrderStatus::is_open).await?;
-        if orders::report(&self.shared.lock().node, id).status == OrderStatus::Withdrawn {
+        let response = self.saved_order(id, OrderStatus::is_offered).await?;
+        if orders::report(&self.shared.lock().node, id).status == OrderStatus::Withdrawing {
             self.check_both_logs(
                 "the order is no longer offered, but a lost store would undo that",
             )?;
@@ -76,8 +85,8 @@ impl Handlers {
         }
     }
 
-    async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
-        match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
+    async fn saved_order(&self, id: OrderId, is_unsaved: impl Fn(OrderStatus) -> bool) -> Answer {
+        match self.order_unless(id, &is_unsaved, SAVE_PATIENCE).await? {
             report if is_unsaved(report.status) => Err(self.not_saved_yet()),
             report => Ok(Response::json(&report)),
         }
@@ -116,7 +125,7 @@ impl Handlers {
     async fn order_unless(
         &self,
         id: OrderId,
-        is_old: fn(OrderStatus) -> bool,
+        is_old: impl Fn(OrderStatus) -> bool,
         wait: Duration,
     ) -> Result<OrderReport, Failure> {
         let look = || Ok(orders::report(&self.shared.lock().node, id));

@@ -1,0 +1,402 @@
+//! What the snapshot knows of the orders that runs have carried: who holds them, and which are withdrawn.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Snapshot;
+use super::entry::Standing;
+use super::orders::{Content, Letter, Note};
+use crate::{Fleet, LEARNABLE_RUNS, Run, StationId};
+
+/// The most dispatches that wait in the snapshot for their senders or addressees.
+const MAX_RECEIPTS: usize = 64;
+
+/// The most withdrawals that it keeps from earlier runs. They fit the room of a calm fleet's receipts.
+const MAX_WITHDRAWALS: usize = 8;
+
+/// The bytes that the holders of all orders to all may take. One order always has room.
+const HOLDERS_ROOM: usize = 256;
+
+/// The sender of a dispatch that stands for all the receipts, or all the withdrawals, that had no room. It
+/// has the last one's run.
+const FORGOTTEN: StationId = StationId::MAX;
+
+/// For so many runs after a rover was last heard, it is taken to be asleep or passing out of reach.
+pub(crate) const AWAITED_RUNS: Run = 32;
+
+/// An order that a run has carried or withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Dispatch {
+    pub from: StationId,
+    pub to: Option<StationId>,
+    pub content: Content,
+    /// The last run that carried it, or the one that withdrew it.
+    pub run: Run,
+    pub stage: Stage,
+}
+
+/// Stores hold these by their rank, so new ones go last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// No addressee has said that it holds the order.
+    Carried,
+    /// Its addressees' next entries named its run as their last commit.
+    Arrived { unconfirmed: u16 },
+    /// The run `shown_in` brought a receipt that came any later.
+    ArrivedLate { unconfirmed: u16, shown_in: Run },
+    /// It is for all, and too few have said that they hold it.
+    Counting(Holders),
+    /// No run carries it again.
+    Withdrawn,
+}
+
+/// A bit for each station of the class, so that its length shows nothing of who holds an order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Holders(Vec<u8>);
+
+impl Holders {
+    pub fn contains(&self, id: StationId) -> bool {
+        (self.0.get(usize::from(id / 8))).is_some_and(|byte| byte >> (id % 8) & 1 == 1)
+    }
+
+    fn len_in(fleet: &Fleet) -> usize {
+        fleet.class().stations.div_ceil(8)
+    }
+}
+
+impl Dispatch {
+    /// Once it has arrived: how many of its addressees did not say so.
+    pub fn unconfirmed(&self) -> Option<u16> {
+        match self.stage {
+            Stage::Arrived { unconfirmed } | Stage::ArrivedLate { unconfirmed, .. } => {
+                Some(unconfirmed)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_withdrawal(&self) -> bool {
+        self.stage == Stage::Withdrawn
+    }
+
+    /// Orders that share this arrive together, so one receipt will do for them all.
+    fn trip(&self) -> (StationId, Option<StationId>, Run) {
+        (self.from, self.to, self.run)
+    }
+
+    /// If it has arrived: no later run than this was the first to show that.
+    fn shown_by(&self) -> Option<Run> {
+        match self.stage {
+            Stage::Arrived { .. } => Some(self.run + 1 + self.to.map_or(0, |_| AWAITED_RUNS)),
+            Stage::ArrivedLate { shown_in, .. } => Some(shown_in),
+            _ => None,
+        }
+    }
+
+    /// Adds `more` holders to an order for all. It has arrived once over half of the rovers hold it,
+    /// however many runs it took them to say so.
+    fn count(&mut self, fleet: &Fleet, snapshot: &Snapshot, more: impl Iterator<Item = StationId>) {
+        let earlier = match &self.stage {
+            Stage::Carried => None,
+            Stage::Counting(holders) => Some(holders),
+            _ => return,
+        };
+        let stations = 0..fleet.class().stations as StationId;
+        let known = (stations.clone()).filter(|&id| earlier.is_some_and(|it| it.contains(id)));
+        let mut holders = Holders(vec![0; Holders::len_in(fleet)]);
+        for id in known.chain(more).filter(|&id| fleet.is_rover(id)) {
+            holders.0[usize::from(id / 8)] |= 1 << (id % 8);
+        }
+        let ids = stations.filter(|&id| holders.contains(id));
+        let count = ids.clone().count();
+        // The header leaves out added rovers that have yet to come.
+        let is_enough = 2 * count > fleet.rovers()
+            || (snapshot.header()).is_some_and(|it| it.is_quorum(fleet.link(), ids));
+        let unconfirmed = (fleet.rovers() - count) as u16;
+        self.stage = match (is_enough, earlier) {
+            (false, _) => Stage::Counting(holders),
+            (true, None) => Stage::Arrived { unconfirmed },
+            (true, Some(_)) => Stage::ArrivedLate {
+                unconfirmed,
+                shown_in: snapshot.run().unwrap_or(0),
+            },
+        };
+    }
+}
+
+impl Snapshot {
+    /// Those of the orders of station `from`.
+    pub fn dispatches(&self, from: StationId) -> impl Iterator<Item = &Dispatch> {
+        self.dispatches.iter().filter(move |it| it.from == from)
+    }
+
+    /// At most two: one for the order's way, and one for its withdrawal.
+    pub fn dispatches_of(
+        &self,
+        from: StationId,
+        content: Content,
+    ) -> impl Iterator<Item = &Dispatch> {
+        (self.dispatches(from)).filter(move |it| it.content == content)
+    }
+
+    /// The last run whose receipts it may have forgotten.
+    pub fn forgotten_receipts(&self) -> Option<Run> {
+        Some(
+            self.dispatches(FORGOTTEN)
+                .find(|it| !it.is_withdrawal())?
+                .run,
+        )
+    }
+
+    /// The last run whose withdrawals it may have forgotten.
+    pub fn forgotten_withdrawals(&self) -> Option<Run> {
+        Some(
+            self.dispatches(FORGOTTEN)
+                .find(|it| it.is_withdrawal())?
+                .run,
+        )
+    }
+
+    /// The last run that rover `id` entered. One that only another epoch had may have no row.
+    pub fn last_heard(&self, fleet: &Fleet, id: StationId) -> Option<Run> {
+        let row = fleet.is_rover(id).then(|| self.row(id))?;
+        row.name.run.max(row.claimed)
+    }
+
+    /// Whether another run would carry this `letter` in vain. One dispatch may stand for all that went to
+    /// its addressee in the run that `carried` it.
+    pub fn holds_back(
+        &self,
+        fleet: &Fleet,
+        from: StationId,
+        letter: &Letter,
+        carried: Option<Run>,
+    ) -> bool {
+        let is_here = |id| self.last_heard(fleet, id) == self.run();
+        self.dispatches(from).any(|it| {
+            let is_it = it.content == letter.content();
+            let went_along = (it.to, Some(it.run)) == (letter.to, carried);
+            match &it.stage {
+                Stage::Withdrawn => is_it,
+                Stage::Counting(holders) => {
+                    let mut lacking = self.ids().filter(|&id| !holders.contains(id));
+                    is_it && (Some(it.run) == self.run() || !lacking.any(is_here))
+                }
+                Stage::Carried => {
+                    (is_it || went_along) && it.to.is_none_or(|to| self.awaits(fleet, to, it.run))
+                }
+                Stage::Arrived { .. } => is_it || went_along,
+                Stage::ArrivedLate { .. } => is_it,
+            }
+        })
+    }
+
+    /// Whether an addressee may hold the order that `run` carried, and still has time to say so.
+    pub fn expects_receipt(&self, fleet: &Fleet, to: Option<StationId>, run: Run) -> bool {
+        to.is_none_or(|to| self.last_heard(fleet, to) >= Some(run))
+            && self.run() <= Some(run + AWAITED_RUNS)
+    }
+
+    /// Whether rover `id` entered the recent `run`, and has yet to say that it committed that.
+    fn awaits(&self, fleet: &Fleet, id: StationId, run: Run) -> bool {
+        self.last_heard(fleet, id) == Some(run) && self.run() <= Some(run + AWAITED_RUNS)
+    }
+
+    /// Whether its run may carry this `letter`. Only an order to all is repeated while it has a dispatch.
+    pub(super) fn admits(&self, from: StationId, letter: &Letter) -> bool {
+        (self.dispatches_of(from, letter.content()))
+            .all(|it| matches!(it.stage, Stage::Counting(_)))
+    }
+
+    /// Takes a letter that `run` has carried.
+    pub(super) fn dispatch(&mut self, from: StationId, letter: &Letter, run: Run) {
+        let content = letter.content();
+        match self.place_of(from, content) {
+            Some(place) => self.dispatches[place].run = run,
+            None => self.dispatches.push(Dispatch {
+                from,
+                to: letter.to,
+                content,
+                run,
+                stage: Stage::Carried,
+            }),
+        }
+    }
+
+    /// Takes what rover `author` has said in `run`.
+    pub(super) fn take_note(&mut self, fleet: &Fleet, author: StationId, note: Note, run: Run) {
+        match note {
+            Note::Withdrawal { content } => {
+                if !(self.dispatches_of(author, content)).any(Dispatch::is_withdrawal) {
+                    self.dispatches.push(Dispatch {
+                        from: author,
+                        to: None,
+                        content,
+                        run,
+                        stage: Stage::Withdrawn,
+                    });
+                }
+            }
+            Note::Receipt(receipt) => {
+                let place = self.place_of(receipt.from, receipt.content);
+                let mut dispatch = match place {
+                    Some(place) if self.dispatches[place].unconfirmed().is_some() => return,
+                    Some(place) => self.dispatches.remove(place),
+                    None if receipt.is_for_all => return,
+                    None => Dispatch {
+                        from: receipt.from,
+                        to: Some(author),
+                        content: receipt.content,
+                        run: receipt.run,
+                        stage: Stage::Carried,
+                    },
+                };
+                if receipt.is_for_all {
+                    dispatch.count(fleet, self, [author].into_iter());
+                } else {
+                    let (unconfirmed, shown_in) = (0, run);
+                    dispatch.run = receipt.run;
+                    dispatch.stage = Stage::ArrivedLate {
+                        unconfirmed,
+                        shown_in,
+                    };
+                }
+                let place = place.unwrap_or(self.dispatches.len());
+                self.dispatches.insert(place, dispatch);
+            }
+        }
+    }
+
+    fn place_of(&self, from: StationId, content: Content) -> Option<usize> {
+        let is_it = |it: &Dispatch| (it.from, it.content) == (from, content) && !it.is_withdrawal();
+        self.dispatches.iter().position(is_it)
+    }
+
+    /// Takes the receipts in a run's `entries`. It keeps each until its sender has seen it, and the dispatches
+    /// whose addressees are awaited. A sender offers any other again.
+    pub(super) fn confirm(
+        &mut self,
+        fleet: &Fleet,
+        follows: Option<Run>,
+        entries: &[(StationId, Standing)],
+    ) {
+        let standing = |id| Some(entries.iter().find(|it| it.0 == id)?.1);
+        let mut dispatches = core::mem::take(&mut self.dispatches);
+        // An order that has arrived must not pass for a withdrawn one once its receipt is gone.
+        let arrived = dispatches.iter().filter(|it| it.unconfirmed().is_some());
+        let arrived = Vec::from_iter(arrived.map(|it| (it.from, it.content)));
+        forget(&mut dispatches, |_, it| {
+            it.is_withdrawal() && arrived.contains(&(it.from, it.content))
+        });
+        dispatches.retain_mut(|it| {
+            if it.from == FORGOTTEN || it.is_withdrawal() {
+                return true;
+            }
+            let (run, shown_by) = (Some(it.run), it.shown_by().min(follows));
+            // Only a later row shows the sender that a disk which it gets back is too old to know.
+            // One that sleeps between runs is never an owner, and writes its row by a claim.
+            let has_seen = |sender: Standing| {
+                sender.committed() >= shown_by
+                    && (sender.is_owner || self.row(it.from).name.run > shown_by)
+            };
+            let is_known = shown_by.is_some() && standing(it.from).is_some_and(has_seen);
+            let holders = entries.iter().filter(|it| it.1.committed() == run);
+            let mut holders = holders.map(|it| it.0);
+            match it.to {
+                None => it.count(fleet, self, holders),
+                Some(to) if it.stage == Stage::Carried && holders.any(|id| id == to) => {
+                    it.stage = Stage::Arrived { unconfirmed: 0 };
+                }
+                Some(_) => {}
+            }
+            let is_awaited = |to| standing(to).is_none() && self.awaits(fleet, to, it.run);
+            fleet.is_rover(it.from)
+                && match it.stage {
+                    Stage::Carried => it.to.is_some_and(is_awaited),
+                    Stage::Counting(_) => self.run() <= Some(it.run + LEARNABLE_RUNS),
+                    _ => !is_known,
+                }
+        });
+        make_room(&mut dispatches, fleet, self.run());
+        self.dispatches = dispatches;
+    }
+
+    /// Keeps only the dispatches of `run`, for a proposal that is short of room.
+    pub(super) fn forget_dispatches_but(&mut self, run: Option<Run>) {
+        forget(&mut self.dispatches, |_, it| Some(it.run) != run);
+    }
+
+    /// Notes that the dispatches lack whatever was withdrawn in the runs up to this one.
+    pub(super) fn forget_withdrawals_of(&mut self, run: Run) {
+        leave_sign(&mut self.dispatches, run, Stage::Withdrawn);
+    }
+}
+
+/// Forgets what is over the limits in the snapshot of run `now`.
+fn make_room(dispatches: &mut Vec<Dispatch>, fleet: &Fleet, now: Option<Run>) {
+    let places_of = |all: &[Dispatch], is_meant: fn(&Dispatch) -> bool| {
+        Vec::from_iter((0..all.len()).filter(|&at| all[at].from != FORGOTTEN && is_meant(&all[at])))
+    };
+    let mut oldest = places_of(dispatches, Dispatch::is_withdrawal);
+    oldest.truncate(oldest.len().saturating_sub(MAX_WITHDRAWALS));
+    forget(dispatches, |at, _| oldest.contains(&at));
+
+    // The first are counted to their end, or many orders would keep each other from it.
+    let mut counted = places_of(dispatches, |it| matches!(it.stage, Stage::Counting(_)));
+    counted.sort_by_key(|&at| now > Some(dispatches[at].run + AWAITED_RUNS));
+    let most = (HOLDERS_ROOM / Holders::len_in(fleet)).max(1);
+    counted.drain(..most.min(counted.len()));
+    forget(dispatches, |at, _| counted.contains(&at));
+
+    let mut places = places_of(dispatches, |it| !it.is_withdrawal());
+    // The sign takes the room of one.
+    let has_sign = (dispatches.iter()).any(|it| it.from == FORGOTTEN && !it.is_withdrawal());
+    if places.len() + usize::from(has_sign) > MAX_RECEIPTS {
+        let has_twin = |at: usize| {
+            let mut later = dispatches[at + 1..].iter();
+            later.any(|it| it.trip() == dispatches[at].trip() && it.stage == dispatches[at].stage)
+        };
+        places.sort_by_key(|&at| (dispatches[at].unconfirmed().is_some(), !has_twin(at)));
+        // A sender that missed the carrying run cannot tell twins, so those leave the sign too.
+        places.truncate(places.len() + 1 - MAX_RECEIPTS);
+        forget(dispatches, |at, _| places.contains(&at));
+    }
+}
+
+/// Drops dispatches by their places, and leaves a sign of that.
+fn forget(dispatches: &mut Vec<Dispatch>, goes: impl Fn(usize, &Dispatch) -> bool) {
+    let mut gone = Vec::new();
+    for (at, it) in core::mem::take(dispatches).into_iter().enumerate() {
+        match it.from != FORGOTTEN && goes(at, &it) {
+            true => gone.push(it),
+            false => dispatches.push(it),
+        }
+    }
+    for it in gone {
+        let arrived = Stage::Arrived { unconfirmed: 0 };
+        match it.stage {
+            Stage::Withdrawn => leave_sign(dispatches, it.run, Stage::Withdrawn),
+            Stage::ArrivedLate { shown_in, .. } => {
+                leave_sign(dispatches, shown_in.saturating_sub(1), arrived);
+            }
+            _ => leave_sign(dispatches, it.run, arrived),
+        }
+    }
+}
+
+fn leave_sign(dispatches: &mut Vec<Dispatch>, run: Run, stage: Stage) {
+    match (dispatches.iter_mut()).find(|it| it.from == FORGOTTEN && it.stage == stage) {
+        Some(sign) => sign.run = sign.run.max(run),
+        None => dispatches.insert(
+            0,
+            Dispatch {
+                from: FORGOTTEN,
+                to: None,
+                content: Content::default(),
+                run,
+                stage,
+            },
+        ),
+    }
+}

@@ -1,0 +1,512 @@
+//! The orders that this station has taken, until they have arrived and for a while after.
+
+pub(crate) mod moments;
+pub(crate) mod order;
+mod order_log;
+mod owed;
+
+use alloc::collections::VecDeque;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use self::moments::Placing;
+use self::order::{Order, OrderFate, OrderRefusal, Summary};
+use self::order_log::OrderLog;
+use self::owed::Owed;
+use crate::algorithms::ORDERS;
+use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Stage};
+use crate::snapshot::orders::{Item, Letter, Moment, Note, Receipt, content};
+use crate::snapshot::{Bundle, Proposal, Snapshot, count};
+use crate::storage::lineage::{Lineage, MAX_WAITING};
+use crate::storage::store::{encode, load};
+use crate::{Decision, Fleet, OrderId, Record, Run, StationId, Store, StoreError};
+
+/// The most orders whose fate a station remembers once they no longer wait.
+const MAX_ENDED: usize = 1024;
+
+/// Once so many orders wait for single rovers, each rover has room for only a few. So the outbox is bounded,
+/// and rovers that never answer cannot take the room of the others.
+const CROWDED: usize = 4 * MAX_WAITING;
+const MAX_WAITING_IF_CROWDED: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    open: VecDeque<Open>,
+    /// Those that it no longer offers.
+    ended: VecDeque<Summary>,
+    /// The last run to change any fate, and those fates as they are told until its deadline.
+    before_deadline: (Run, Vec<(OrderId, OrderFate)>),
+    owed: Owed,
+    /// It has a record of its own.
+    #[serde(skip)]
+    log: OrderLog,
+    /// The run that was next as the station restarted or woke, until it takes a new order for that.
+    #[serde(skip)]
+    pub started_before: Option<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Open {
+    letter: Letter,
+    /// The first run that this disk could offer it to.
+    taken: Run,
+    /// The last run known to have carried it.
+    carried: Option<Run>,
+}
+
+/// What a station knows of the time as it takes an order.
+pub(crate) struct Taking {
+    /// The first run that could carry it. None with no clock.
+    pub first_run: Option<Run>,
+    /// Whatever the clock reads, the runs before this one have started.
+    pub proven: Run,
+}
+
+/// A rover, and what it knows of the fleet.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender<'a> {
+    pub fleet: &'a Fleet,
+    pub id: StationId,
+    /// The newest that it holds.
+    pub snapshot: &'a Snapshot,
+    /// The last run in which another log wrote its row.
+    pub other_log_until: Option<Run>,
+}
+
+/// An order as a result shows it.
+#[derive(Deserialize)]
+struct Shown {
+    id: OrderId,
+    from: StationId,
+    to: Option<StationId>,
+    text: String,
+}
+
+impl Outbox {
+    pub fn load(store: &dyn Store, lineage: &mut Lineage) -> Result<Self, StoreError> {
+        let mut outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
+        outbox.log = OrderLog::load(store, outbox.ended.iter(), lineage)?;
+        // The store may be older than the log.
+        for withdrawn in outbox.log.withdrawn.clone() {
+            outbox.open.retain(|it| it.letter.id != withdrawn.id);
+            match outbox.ended.iter_mut().find(|it| it.id == withdrawn.id) {
+                Some(ended) if withdrawn.fate != OrderFate::Unknown => *ended = withdrawn,
+                Some(_) => {}
+                None => outbox.remember(withdrawn),
+            }
+        }
+        Ok(outbox)
+    }
+
+    pub fn records(&self) -> [(Record, Vec<u8>); 2] {
+        [
+            encode(Record::Outbox, self),
+            encode(Record::OrderLog, &self.log),
+        ]
+    }
+
+    /// Notes that a lost log may have taken orders for the runs up to `run`. Returns whether that is news.
+    pub fn lack_orders_through(&mut self, run: Run) -> bool {
+        let before = self.log.lacks_through;
+        self.log.lacks_through = before.max(Some(run));
+        before < Some(run)
+    }
+
+    /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
+    pub fn take(
+        &mut self,
+        fleet: &Fleet,
+        from: StationId,
+        order: Order,
+        now: Taking,
+        lineage: &mut Lineage,
+    ) -> Result<bool, OrderRefusal> {
+        let (id, taken) = (order.id, now.first_run.unwrap_or(0));
+        let run = order.given.map_or(taken, |given| given.min(taken));
+        let placing = match (order.given, order.place) {
+            (Some(given), Some(place)) if given == run => {
+                Placing::acknowledged(Moment { run, place }, self.log.first_after_start)
+            }
+            (Some(_), _) if Some(run) <= self.log.lacks_through => Placing::Lost,
+            _ if self.started_before == Some(run) && !lineage.knows_order(id) => {
+                Placing::AfterUnknown
+            }
+            _ => Placing::Next,
+        };
+        let given = lineage.moment(id, run, placing);
+        let letter = Letter {
+            id,
+            given,
+            last_run: order.last_run.map(|run| run.min(u32::MAX.into())),
+            to: order.to,
+            text: order.text,
+        };
+        let (len, most) = (letter.text.len(), fleet.needs().order_bytes);
+        let mut parties = [from].into_iter().chain(letter.to);
+        let stranger = parties.find(|&id| !fleet.is_rover(id));
+        let may_have_withdrawn = order.given.is_some_and(|it| Some(it) <= self.log.forgotten);
+        match self.find(id) {
+            Some(first) if first.may_be_of(&letter) => return Ok(false),
+            Some(_) => return Err(OrderRefusal::KeyReused),
+            None if may_have_withdrawn && !lineage.knows_order(id) => {
+                self.remember(Summary::new(&letter, OrderFate::Unknown));
+                return Ok(true);
+            }
+            // A lost disk may have had it carried in time, and its receipt may yet come.
+            None if letter.is_past(taken.min(now.proven)) && !letter.is_past(given.run) => {
+                self.remember(Summary::new(&letter, OrderFate::Expired));
+            }
+            None if most == 0 => return Err(OrderRefusal::NoRoom),
+            None if let Some(id) = stranger => return Err(OrderRefusal::NotARover(id)),
+            None if len > most => return Err(OrderRefusal::TooLong { len, most }),
+            None if now.first_run.is_none() => return Err(OrderRefusal::NoTimeLock),
+            None if letter.is_past(given.run) && !letter.is_past(now.proven) => {
+                return Err(OrderRefusal::UnprovenTime);
+            }
+            None if letter.is_past(given.run) => return Err(OrderRefusal::TooLate(taken)),
+            None => {
+                self.check_room(letter.to)?;
+                self.open.push_back(Open {
+                    letter,
+                    taken,
+                    carried: None,
+                });
+            }
+        }
+        if placing == Placing::AfterUnknown {
+            (self.started_before, self.log.first_after_start) = (None, Some(given));
+        }
+        lineage.note_order(id, given);
+        Ok(true)
+    }
+
+    fn check_room(&self, to: Option<StationId>) -> Result<(), OrderRefusal> {
+        let waiting = self.open.iter().filter(|it| it.letter.to == to).count();
+        let most = match to.is_some() && self.open.len() >= CROWDED {
+            true => MAX_WAITING_IF_CROWDED,
+            false => MAX_WAITING,
+        };
+        (waiting < most)
+            .then_some(())
+            .ok_or(OrderRefusal::Busy(waiting))
+    }
+
+    /// What a run has shown is told only once it `is_over`.
+    pub fn fate(&self, id: OrderId, is_over: impl Fn(Run) -> bool) -> Option<OrderFate> {
+        let (run, told) = &self.before_deadline;
+        let told = told.iter().find(|it| it.0 == id && !is_over(*run));
+        told.map(|it| it.1).or_else(|| Some(self.find(id)?.fate))
+    }
+
+    /// The same for the outbox on the disk. An order that was withdrawn just before it expired stays
+    /// open until the disk has the `latest`, or it would end twice.
+    pub fn saved_fate(
+        &self,
+        latest: &Outbox,
+        id: OrderId,
+        is_over: impl Fn(Run) -> bool,
+    ) -> Option<OrderFate> {
+        let fates = [self, latest].map(|it| Some(it.find(id)?.fate));
+        let is_overtaken = fates == [OrderFate::Expired, OrderFate::Withdrawing].map(Some);
+        self.fate(id, |run| is_over(run) && !is_overtaken)
+    }
+
+    pub fn given(&self, id: OrderId) -> Option<Moment> {
+        Some(self.find(id)?.span?.0)
+    }
+
+    pub fn text(&self, id: OrderId) -> Option<&str> {
+        Some(&self.open.iter().find(|it| it.letter.id == id)?.letter.text)
+    }
+
+    /// What goes with an entry of `run` that names the commit `named`. It leaves out what has ended in the
+    /// `latest` outbox, which the disk may not have yet.
+    pub fn bundle(
+        &self,
+        latest: &Outbox,
+        sender: Sender<'_>,
+        run: Run,
+        named: Option<Run>,
+    ) -> Option<Bundle> {
+        let Sender {
+            fleet,
+            id,
+            snapshot,
+            ..
+        } = sender;
+        let is_open = |letter: &Letter| latest.open.iter().any(|it| it.letter.id == letter.id);
+        let is_due = |letter: &Letter, carried| {
+            !letter.is_past(run) && !snapshot.holds_back(fleet, id, letter, carried)
+        };
+        let open = self.open.iter().filter(|it| {
+            it.taken <= run
+                && is_open(&it.letter)
+                && is_due(&it.letter, it.carried)
+                && !it.may_have_been_withdrawn(sender)
+        });
+        let open =
+            open.filter_map(|it| Some((it.waits_since(sender, run)?, Item::Letter(&it.letter))));
+        let broadcasts = (latest.log.broadcasts.iter())
+            .filter(|it| it.lacks_result && !is_open(&it.letter) && is_due(&it.letter, None))
+            .map(|it| (run + 1, Item::Letter(&it.letter)));
+        let is_committed = |content| {
+            snapshot
+                .dispatches_of(id, content)
+                .any(Dispatch::is_withdrawal)
+        };
+        let withdrawals = (self.ended.iter())
+            .filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it.content))
+            .map(|it| {
+                (
+                    it.given().min(run),
+                    Note::Withdrawal {
+                        content: it.content,
+                    },
+                )
+            });
+        let notes = withdrawals.chain(self.owed.notes(id, run, named, snapshot));
+        let notes = notes.map(|(since, note)| (since, Item::Note(note)));
+        let waiting = Vec::from_iter(open.chain(broadcasts).chain(notes));
+        // A bundle has one bid, so a repeat beside an order that waits would take more than spare room.
+        let is_spare = waiting.iter().all(|it| it.0 > run);
+        Bundle::fill(
+            fleet,
+            waiting.into_iter().filter(|it| is_spare || it.0 <= run),
+        )
+    }
+
+    /// Takes the orders in the result of `run`, which rover `id` is saving before `next_run`. Returns
+    /// whether any concerns it.
+    pub fn hold_result(
+        &mut self,
+        id: StationId,
+        run: Run,
+        decision: &Decision,
+        next_run: Run,
+    ) -> bool {
+        let orders = Vec::<Shown>::deserialize(&decision.result[ORDERS]).unwrap_or_default();
+        let mut is_concerned = false;
+        for order in orders.iter().filter(|it| it.to.is_none_or(|to| to == id)) {
+            let receipt = Receipt {
+                from: order.from,
+                content: content(order.id, order.to, &order.text),
+                run,
+                is_for_all: order.to.is_none(),
+            };
+            self.owed.add(next_run, receipt);
+            if order.from == id {
+                self.log.hold_result(receipt.content, run);
+            }
+            is_concerned = true;
+        }
+        is_concerned
+    }
+
+    /// Takes what a committed `proposal` says. The sender holds the snapshot that it leaves, and its commit
+    /// `before` was the last.
+    pub fn settle(&mut self, sender: Sender<'_>, proposal: &Proposal, before: Option<Run>) {
+        let Sender {
+            fleet,
+            id,
+            snapshot,
+            ..
+        } = sender;
+        for dispatch in snapshot.dispatches(id) {
+            match dispatch.unconfirmed() {
+                Some(unconfirmed) => self.deliver(dispatch, unconfirmed),
+                None if dispatch.is_withdrawal() => {}
+                None => (self.open.iter_mut())
+                    .filter(|it| it.letter.content() == dispatch.content)
+                    .for_each(|it| it.carried = Some(dispatch.run)),
+            }
+        }
+        for withdrawal in snapshot.dispatches(id).filter(|it| it.is_withdrawal()) {
+            // An order is still open if a log that is lost withdrew it.
+            self.end(OrderFate::Withdrawing, |it| {
+                it.letter.content() == withdrawal.content
+            });
+            let mut others = snapshot.dispatches_of(id, withdrawal.content);
+            if !others
+                .any(|it| !it.is_withdrawal() && snapshot.expects_receipt(fleet, it.to, it.run))
+            {
+                self.amend(OrderFate::Withdrawn, |it| {
+                    (it.content, it.fate) == (withdrawal.content, OrderFate::Withdrawing)
+                });
+            }
+        }
+        let (next_run, forgotten) = (count(snapshot.run()), snapshot.forgotten_receipts());
+        self.end(OrderFate::Unknown, |it| {
+            // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
+            let may_have_missed_receipt = it.letter.is_past(next_run)
+                && before.max(it.carried).max(Some(it.taken)) <= forgotten;
+            may_have_missed_receipt || it.may_have_been_withdrawn(sender)
+        });
+        self.owed.settle(id, proposal, snapshot);
+        self.log.age(next_run);
+    }
+
+    fn deliver(&mut self, dispatch: &Dispatch, unconfirmed: u16) {
+        let is_it = |open: &Open| open.letter.content() == dispatch.content;
+        // The snapshot may have kept one receipt for all that a run carried to one addressee.
+        let run = dispatch.run;
+        let went_along = |it: &Open| (it.carried, it.letter.to) == (Some(run), dispatch.to);
+        let stands_for_all = matches!(dispatch.stage, Stage::Arrived { .. })
+            && self.open.iter().any(|it| is_it(it) && went_along(it));
+        let has_arrived = |it: &Open| is_it(it) || stands_for_all && went_along(it);
+        for it in self
+            .open
+            .iter()
+            .filter(|it| has_arrived(it) && unconfirmed > 0)
+        {
+            self.log.add_broadcast(it.letter.clone(), run);
+        }
+        let fate = OrderFate::Delivered { run, unconfirmed };
+        self.end(fate, has_arrived);
+        // A receipt may follow a withdrawal or an expiry too.
+        self.amend(fate, |it| {
+            it.content == dispatch.content && !it.is_delivered()
+        });
+    }
+
+    /// Gives up the orders whose receipts `run` was the last to bring. One that was carried, or may have
+    /// been by a run up to `in_doubt`, waits for such a run to be `committed` here, which shows its receipt.
+    /// It also waits for an addressee that may hold it.
+    pub fn expire(
+        &mut self,
+        sender: Sender<'_>,
+        run: Run,
+        committed: Option<Run>,
+        in_doubt: Option<Run>,
+    ) {
+        self.end(OrderFate::Expired, |it| {
+            let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
+            let is_awaited = |run| {
+                sender
+                    .snapshot
+                    .expects_receipt(sender.fleet, it.letter.to, run)
+            };
+            it.letter.is_past(run)
+                && (it.letter.is_past(committed.unwrap_or(0)) || !may_have_arrived)
+                && !it.carried.is_some_and(is_awaited)
+        });
+    }
+
+    /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
+    /// have offered its orders from run `due` on.
+    pub fn go_back(&mut self, next_run: Run, due: Run, lineage: &mut Lineage) {
+        for Open { letter, taken, .. } in &mut self.open {
+            *taken = due.min(*taken);
+            if letter.given.run > next_run {
+                letter.given = lineage.moment(letter.id, next_run, Placing::Next);
+                lineage.note_order(letter.id, letter.given);
+            }
+        }
+        let ended = self.ended.iter_mut().chain(&mut self.log.withdrawn);
+        for (given, _) in ended.flat_map(|it| &mut it.span) {
+            given.run = next_run.min(given.run);
+        }
+        for run in [&mut self.log.forgotten, &mut self.log.lacks_through] {
+            *run = Some(next_run).min(*run);
+        }
+        if self.before_deadline.0 >= next_run {
+            self.before_deadline.1.clear();
+        }
+    }
+
+    /// Until `run` is over, has every fate told as it was `before` that run's outcome was known.
+    pub fn hold_until_deadline(&mut self, run: Run, before: &Outbox) {
+        let open = before.open.iter().map(|it| (it.letter.id, it.fate()));
+        let ended = before.ended.iter().map(|it| (it.id, it.fate));
+        let (last_run, last_told) = &before.before_deadline;
+        let still_told = last_told.iter().copied().filter(|_| *last_run == run);
+        let changed = (open.chain(ended))
+            .filter(|&(id, fate)| self.find(id).is_none_or(|it| it.fate != fate));
+        self.before_deadline = (run, still_told.chain(changed).collect());
+    }
+
+    /// Withdraws an order that is told as open, though the run under way may have ended it.
+    pub fn withdraw(&mut self, id: OrderId, lineage: &mut Lineage) {
+        self.end(OrderFate::Withdrawing, |it| it.letter.id == id);
+        self.amend(OrderFate::Withdrawing, |it| {
+            it.id == id && !it.is_delivered()
+        });
+        let told = self.before_deadline.1.iter_mut().filter(|it| it.0 == id);
+        told.for_each(|it| it.1 = OrderFate::Withdrawing);
+        if let Some(order) = self.find(id) {
+            self.log.withdraw(order);
+        }
+        lineage.forget_order(id);
+    }
+
+    /// Gives up the orders that a later disk has offered to the runs `through` this one. Returns whether
+    /// there are any.
+    pub fn doubt(&mut self, through: Option<Run>) -> bool {
+        let open = self.open.len();
+        self.end(OrderFate::Unknown, |it| Some(it.taken) <= through);
+        self.open.len() < open
+    }
+
+    fn find(&self, id: OrderId) -> Option<Summary> {
+        let open = self.open.iter().find(|it| it.letter.id == id);
+        let mut ended = self.ended.iter().chain(&self.log.withdrawn);
+        open.map(|it| Summary::new(&it.letter, it.fate()))
+            .or_else(|| ended.find(|it| it.id == id).cloned())
+    }
+
+    fn end(&mut self, fate: OrderFate, ends: impl Fn(&Open) -> bool) {
+        for open in core::mem::take(&mut self.open) {
+            match ends(&open) {
+                true => self.remember(Summary::new(&open.letter, fate)),
+                false => self.open.push_back(open),
+            }
+        }
+    }
+
+    /// Changes the fate of orders that are no longer offered.
+    fn amend(&mut self, fate: OrderFate, is_meant: impl Fn(&Summary) -> bool) {
+        let ended = self.ended.iter_mut().chain(&mut self.log.withdrawn);
+        (ended.filter(|it| is_meant(it))).for_each(|it| it.fate = fate);
+    }
+
+    fn remember(&mut self, ended: Summary) {
+        self.ended.push_back(ended);
+        (self.ended).drain(..self.ended.len().saturating_sub(MAX_ENDED));
+    }
+}
+
+impl Open {
+    /// The run from which it has waited, if it is offered to `run`. With a later one it takes only spare room.
+    fn waits_since(&self, sender: Sender<'_>, run: Run) -> Option<Run> {
+        // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
+        let since = self.carried.map_or(self.taken, |it| it + 1);
+        let heard = (self.letter.to).map(|to| sender.snapshot.last_heard(sender.fleet, to));
+        match (heard, self.carried) {
+            (None, _) => Some(since),
+            (Some(heard), _) if heard == sender.snapshot.run() => Some(since),
+            // Orders for a rover that is away hold up no other, until it is their last chance.
+            (Some(_), None) if self.letter.last_run == Some(run) => Some(since),
+            (Some(_), None) => Some(run + 1),
+            // It may be back for just one run, or too late for the next.
+            (Some(heard), Some(_)) => {
+                let cannot_wait = heard? >= self.taken || self.letter.last_run.is_some();
+                (cannot_wait && run <= heard? + AWAITED_RUNS).then_some(run + 1)
+            }
+        }
+    }
+
+    /// Whether it was sent again after another log could have withdrawn it, in a run whose withdrawals the
+    /// snapshot has forgotten.
+    fn may_have_been_withdrawn(&self, sender: Sender<'_>) -> bool {
+        let forgotten = sender.snapshot.forgotten_withdrawals();
+        let given = self.letter.given.run;
+        given < self.taken
+            && self.carried.is_none()
+            && Some(given) <= forgotten.min(sender.other_log_until)
+    }
+
+    fn fate(&self) -> OrderFate {
+        self.carried.map_or(OrderFate::Waiting, OrderFate::Carried)
+    }
+}

@@ -1,0 +1,191 @@
+//! Orders through lost stores and lost logs.
+
+use super::*;
+
+impl Fleet {
+    fn withdraw(&mut self, id: OrderId) {
+        self.0[X].call(|node, _| node.withdraw(id));
+    }
+
+    fn order_fate(&self, id: OrderId) -> Option<OrderFate> {
+        self.0[X].node.order_fate(id)
+    }
+
+    /// The texts in the results that `rover` holds, as its inbox sorts them.
+    fn inbox(&self, rover: StationId) -> Vec<String> {
+        let Host { node, store, .. } = &self.0[rover];
+        let committed = |run| node.outcome(run, store).unwrap()?.decision;
+        let known = |run| committed(run).or(node.learned(run, store).unwrap());
+        let results = (0..self.next_run()).filter_map(known);
+        let mut orders =
+            Vec::from_iter(results.flat_map(|it| it.result["orders"].as_array().unwrap().clone()));
+        orders.sort_by_key(|it| ["given", "place"].map(|key| it[key].as_u64()));
+        Vec::from_iter(orders.iter().map(|it| it["text"].as_str().unwrap().into()))
+    }
+}
+
+fn resent(text: &str, given: Run) -> Order {
+    Order {
+        given: Some(given),
+        ..order(text)
+    }
+}
+
+#[test]
+fn a_withdrawal_is_confirmed_only_by_a_commit() {
+    let mut fleet = Fleet::new();
+    let id = fleet.order();
+    fleet.withdraw(id);
+    fleet.miss_a_run();
+    fleet.wipe(Kept);
+    assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawing));
+    fleet.play(3);
+    assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
+    assert!(fleet.inbox(WITNESS).is_empty());
+}
+
+#[test]
+fn a_withdrawn_order_stays_so_after_a_lost_log() {
+    // Many later withdrawals push it out of the snapshot.
+    for (later, told) in [(0, OrderFate::Withdrawn), (20, OrderFate::Unknown)] {
+        for (runs_before_resend, is_replaced) in [(0, false), (3, false), (0, true), (3, true)] {
+            let mut fleet = Fleet::new();
+            let given = fleet.next_run();
+            let id = fleet.order();
+            fleet.withdraw(id);
+            fleet.play(1);
+            assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
+            for it in (0..later).map(|nth| order(&nth.to_string())) {
+                fleet.0.order(WITNESS, it.clone()).unwrap();
+                fleet.0[WITNESS].call(|node, _| node.withdraw(it.id));
+            }
+            fleet.play(3);
+            match is_replaced {
+                true => _ = fleet.swap_hardware(),
+                false => fleet.wipe(Lost),
+            }
+            (0..runs_before_resend).for_each(|_| _ = fleet.play(1));
+            fleet.0.order(X, resent("go", given)).unwrap();
+            fleet.0.order(X, order("new")).unwrap();
+            fleet.play(5);
+            assert_eq!(fleet.order_fate(id), Some(told));
+            assert_eq!(fleet.inbox(WITNESS), ["new"]);
+        }
+    }
+}
+
+#[test]
+fn a_withdrawn_order_does_not_come_back_with_a_backup() {
+    for own_entry in [Kept, Lost] {
+        let mut fleet = Fleet::new();
+        let id = fleet.order();
+        let backup = fleet.0[X].store.clone();
+        fleet.withdraw(id);
+        fleet.play(2);
+        fleet.put_back(X, &backup, own_entry);
+        fleet.play(4);
+        assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
+        assert!(fleet.inbox(WITNESS).is_empty());
+    }
+}
+
+/// The log of 0.14.0 kept 15 bits of an order, so about six of these passed for the withdrawn one.
+#[test]
+fn no_other_text_passes_for_a_withdrawn_one_after_a_lost_store() {
+    let mut fleet = Fleet::new();
+    let id = fleet.order();
+    fleet.withdraw(id);
+    fleet.play(1);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    for text in (0..200_000).map(|nth| nth.to_string()) {
+        let other = Order { id, ..order(&text) };
+        let answer = fleet.0[X].node.order(other);
+        assert_eq!(answer, Err(OrderRefusal::KeyReused), "{text}");
+    }
+    fleet.0.order(X, order("go")).unwrap();
+    assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
+}
+
+#[test]
+fn an_order_that_is_lost_in_mid_run_stays_before_a_later_one() {
+    for (has_backup, starts) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut fleet = Fleet::new();
+        let backup = has_backup.then(|| fleet.0[X].store.clone());
+        fleet.0.step(&mut ());
+        let given = fleet.next_run();
+        let id = fleet.order();
+        // Nothing else tells an order that a backup lacks from one that never came.
+        let place = fleet.0[X].node.order_place(id).filter(|_| has_backup);
+        fleet.put_back(X, &backup.unwrap_or_default(), Lost);
+        fleet.play(1);
+        (1..starts).for_each(|_| fleet.0.restart(X).unwrap());
+        let again = Order {
+            place,
+            ..resent("go", given)
+        };
+        for it in [order("stay"), again] {
+            fleet.0.order(X, it).unwrap();
+        }
+        fleet.play(4);
+        assert_eq!(fleet.inbox(WITNESS), ["go", "stay"]);
+    }
+}
+
+#[test]
+fn so_do_orders_that_came_after_a_restart_of_the_same_period() {
+    for has_backup in [false, true] {
+        let mut fleet = Fleet::new();
+        let backup = has_backup.then(|| fleet.0[X].store.clone());
+        fleet.0.restart(X).unwrap();
+        let given = fleet.next_run();
+        let [go, wait] = ["go", "wait"].map(|text| {
+            fleet.0.order(X, order(text)).unwrap();
+            Order {
+                place: fleet.0[X].node.order_place(OrderId::of_key(text)),
+                ..resent(text, given)
+            }
+        });
+        fleet.put_back(X, &backup.unwrap_or_default(), Lost);
+        for it in [order("stay"), wait, go] {
+            fleet.0.order(X, it).unwrap();
+        }
+        fleet.play(4);
+        assert_eq!(fleet.inbox(WITNESS), ["go", "wait", "stay"]);
+    }
+}
+
+#[test]
+fn an_order_that_only_its_client_has_dated_stays_after_an_earlier_one_through_a_restart() {
+    let mut fleet = Fleet::new();
+    fleet.0.restart(X).unwrap();
+    let given = fleet.next_run();
+    for it in [order("go"), resent("stay", given)] {
+        fleet.0.order(X, it).unwrap();
+    }
+    fleet.play(3);
+    assert_eq!(fleet.inbox(WITNESS), ["go", "stay"]);
+}
+
+#[test]
+fn a_delivered_order_to_all_reaches_a_straggler_though_every_store_that_had_it_is_put_back() {
+    const AWAY: StationId = 5;
+    let mut fleet = Fleet::new();
+    let backups = Vec::from_iter((0..AWAY).map(|id| fleet.0[id].store.clone()));
+    fleet.0.crash(AWAY);
+    let flood = Order {
+        to: None,
+        ..order("flood")
+    };
+    fleet.0.order(X, flood.clone()).unwrap();
+    fleet.play(5);
+    let (run, unconfirmed) = (1, 1);
+    let told = fleet.order_fate(flood.id);
+    assert_eq!(told, Some(OrderFate::Delivered { run, unconfirmed }));
+    (0..AWAY).for_each(|id| fleet.put_back(id, &backups[usize::from(id)], Kept));
+    fleet.0.restart(AWAY).unwrap();
+    (0..12).for_each(|_| _ = fleet.0.play_run(&mut ()));
+    for id in ROVERS {
+        assert_eq!(fleet.inbox(id), ["flood"], "rover {id}");
+    }
+}
