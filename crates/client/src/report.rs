@@ -68,6 +68,8 @@ pub type Values = BTreeMap<String, Option<u32>>;
 pub struct Rows {
     /// The run.
     pub run: Run,
+    /// Its season, from 0. Releases before 0.15.0 did not say.
+    pub season: Option<u32>,
     /// The run that began its season, unless that is the fleet's first.
     pub season_from: Option<Run>,
     /// The rovers, with the retired ones, by id. A new season lists each once it has counted it.

@@ -110,6 +110,9 @@ impl NextRun {
 pub struct FenceReport {
     /// The last run in which word of the fence reached the station.
     pub run: Run,
+    /// Where x and y are 0, if the fleet was planned in degrees.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<quiet_mesh_core::Origin>,
     /// What follows from the relays that it did not hear of.
     #[serde(flatten)]
     pub upkeep: Upkeep,

@@ -19,6 +19,7 @@ mod peer;
 mod probe;
 mod request;
 mod requests;
+mod situation;
 mod store;
 mod tls;
 mod view;

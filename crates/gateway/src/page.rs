@@ -5,34 +5,53 @@ use minijinja::value::Serde;
 use quiet_mesh_client::Timestamp;
 use serde_json::{Value, json};
 
+use crate::situation::Situation;
 use crate::view::{Census, View};
 
 /// The size of a curve's plot, in the units of its SVG.
 const WIDTH: f64 = 1000.0;
 const HEIGHT: f64 = 100.0;
 
+/// How a station's alarm goes on to name a command for what this page shows.
+const POINTER: &str = ": `quiet-mesh status` says which";
+
 pub(crate) fn render(view: &View) -> Result<String, minijinja::Error> {
-    let time = |it: Timestamp| it.strftime("%Y-%m-%d %H:%M UTC").to_string();
-    let end = |it: &Census| json!({"run": it.run, "time": it.started_at.map(time)});
-    let census = view.season().next_back();
+    render_at(view, Timestamp::now())
+}
+
+fn render_at(view: &View, now: Timestamp) -> Result<String, minijinja::Error> {
+    let end = |it: &Census| json!({"run": it.run, "started_at": it.started_at});
+    let of_station = |text| view.status.iter().any(|it| it.alarms.contains(text));
+    let alarms = view.alarms();
+    let alarm = |text| json!({"of_station": of_station(text), "text": text.split(POINTER).next()});
     let facts = json!({
-        "now": time(Timestamp::now()),
+        "now": now,
         "status": view.status,
-        "alarms": view.alarms(),
-        "census": census,
-        "last_run": view.status.as_ref().and_then(|it| it.last_run).max(view.aborted.last().copied()),
-        "aborted": view.aborted.len(),
-        "ends": [view.season().next().map(end), census.map(end)],
+        "alarms": Vec::from_iter(alarms.iter().map(alarm)),
+        "situation": Situation::of(view, now),
+        "ends": [view.season().next().map(end), view.season().next_back().map(end)],
         "curves": [
             curve(view, "Samples this season", |it| it.season_sum.unwrap_or(it.sum)),
             curve(view, "Rovers counted", |it| it.count),
         ],
-        "missing": view.missing(),
-        "visits": view.visits(),
-        "fence": view.fence,
         "batteries": view.batteries,
     });
-    Environment::new().render_named_str("page.html", include_str!("page.html"), Serde(facts))
+    let mut templates = Environment::new();
+    templates.add_filter("time", |text: &str| {
+        let time = text.parse::<Timestamp>().ok()?;
+        Some(time.strftime("%Y-%m-%d %H:%M UTC").to_string())
+    });
+    templates.add_filter("span", span);
+    templates.render_named_str("page.html", include_str!("page.html"), Serde(facts))
+}
+
+fn span(seconds: i64) -> String {
+    match seconds.max(0) {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ ..7_200 => format!("{} min", seconds / 60),
+        seconds @ ..172_800 => format!("{} h", seconds / 3_600),
+        seconds => format!("{} days", seconds / 86_400),
+    }
 }
 
 /// A line through the season's censuses, which is broken where a run gave none.
@@ -59,6 +78,7 @@ mod tests {
 
     use super::*;
     use crate::metrics;
+    use crate::view::Part;
 
     fn note(view: &mut View, run: u64, excluded: &[u16], sum: u64) {
         let result = json!({"count": 3 - excluded.len(), "sum": sum, "season_sum": sum});
@@ -86,22 +106,149 @@ mod tests {
                 .unwrap()
                 .contains(r#"d="M0.0 50.0h0L250.0 25.0M1000.0 0.0h0""#)
         );
-        let missing = json!(view.missing());
-        assert_eq!([&missing[0]["since"], &missing[1]["since"]], [2, 5]);
+        let page = text(view, 0);
+        assert!(page.ends_with(" 2 run 2 1 run 5 or earlier"), "{page}");
+    }
+
+    const START_S: i64 = 1_800_000_000;
+
+    /// The station has just answered, with a clock, after this run of this season.
+    fn answer(view: &mut View, last_run: u64, season: u32) {
+        let status = json!({
+            "station": 0, "role": "rover", "epoch": season, "season": season, "algorithm": "census",
+            "rovers": 3, "quorum": 2, "slots_per_run": 9, "radio": "attached", "clock": {"run": last_run, "slot": 9},
+            "last_run": last_run, "recovering": false, "disk_failing": false, "input": [],
+            "progress": quiet_mesh_client::RunProgress::default(), "alarms": [],
+        });
+        view.status = Some(from_value(status).unwrap());
+        view.answered_at = Timestamp::from_second(START_S).ok();
+        view.report(Part::Station, None);
+    }
+
+    fn abort(view: &mut View, run: u64) {
+        view.note(&from_value(json!({"station": 0, "run": run, "status": "aborted"})).unwrap());
+    }
+
+    fn hear_fence(view: &mut View, run: u64, down: Value, origin: Value) {
+        let fence = json!({
+            "run": run, "origin": origin, "relays": 4, "down": down, "cut_off": [], "unserved": [], "weak": [],
+        });
+        view.fence = Some(from_value(fence).unwrap());
+    }
+
+    /// The words of the page, so many seconds after the station's last answer.
+    fn text(view: &View, seconds: i64) -> String {
+        let page = render_at(view, Timestamp::from_second(START_S + seconds).unwrap()).unwrap();
+        let body = page.split_once("</style>").unwrap().1;
+        let parts = body.split('<').map(|it| it.rsplit('>').next().unwrap());
+        Vec::from_iter(parts.flat_map(str::split_whitespace)).join(" ")
     }
 
     #[test]
-    fn a_census_that_aborts_have_followed_is_shown_as_old() {
-        let view = &mut View::default();
-        note(view, 27, &[], 5);
-        assert!(!render(view).unwrap().contains("role=\"alert\""));
-        for run in [28, 29] {
-            view.note(&from_value(json!({"station": 0, "run": run, "status": "aborted"})).unwrap());
+    fn all_is_called_well_only_while_the_last_run_is_known_to_be_the_latest() {
+        type Trouble = fn(&mut View);
+        let troubles: [(Trouble, i64, &str); 5] = [
+            (|_| (), 600, "has not answered for 10 min"),
+            (
+                |view| view.report(Part::Station, Some("gone".into())),
+                1,
+                "has not answered for 1 s",
+            ),
+            (
+                |view| view.status.as_mut().unwrap().clock = None,
+                0,
+                "has no clock",
+            ),
+            (
+                |view| (28..30).for_each(|run| abort(view, run)),
+                0,
+                "2 have aborted",
+            ),
+            (
+                |view| answer(view, 28, 0),
+                0,
+                "No run since has given a census",
+            ),
+        ];
+        let calm = ["Nobody", "None needs a visit"];
+        for (strike, seconds, told) in troubles {
+            let view = &mut View::default();
+            note(view, 27, &[], 5);
+            view.censuses.get_mut(&27).unwrap().started_at =
+                Timestamp::from_second(START_S - 30).ok();
+            hear_fence(view, 27, json!([]), Value::Null);
+            answer(view, 27, 0);
+            let page = text(view, 0);
+            assert!(calm.iter().all(|it| page.contains(it)), "{page}");
+            assert!(page.contains("run 27, 30 s ago"), "{page}");
+            strike(view);
+            let page = text(view, seconds);
+            assert!(!calm.iter().any(|it| page.contains(it)), "{page}");
+            assert!(
+                page.contains(told) && page.contains("Not known now"),
+                "{page}"
+            );
         }
-        let page = render(view).unwrap();
+    }
+
+    #[test]
+    fn a_new_season_ends_the_total_and_no_absence() {
+        let rows = |run, season, from: Option<u64>| {
+            from_value(json!({"run": run, "season": season, "season_from": from, "rows": []})).ok()
+        };
+        let view = &mut View::default();
+        (0..8).for_each(|run| note(view, run, &[2][..usize::from(run >= 2)], 77));
+        view.rows = rows(7, 0, None);
+        answer(view, 7, 0);
+        assert!(text(view, 0).contains("77 samples this season"));
+
+        abort(view, 8);
+        answer(view, 8, 1);
+        let aborted = text(view, 0);
+        note(view, 9, &[0, 1, 2], 0);
+        view.rows = rows(9, 1, Some(9));
+        answer(view, 9, 1);
+        for page in [aborted, text(view, 0)] {
+            assert!(
+                !page.contains("77") && page.contains("No census yet"),
+                "{page}"
+            );
+            assert!(
+                page.contains("Not known now. These were missing in run 7"),
+                "{page}"
+            );
+            assert!(page.contains(" 2 run 2"), "{page}");
+        }
+        note(view, 10, &[2], 1);
+        answer(view, 10, 1);
+        let page = text(view, 0);
         assert!(
-            page.contains("2 have aborted") && page.contains("Not known. Nobody was in run 27.")
+            page.contains(" 2 run 2") && !page.contains("Not known now"),
+            "{page}"
         );
+    }
+
+    #[test]
+    fn a_relay_s_place_is_as_the_fleet_was_planned_and_no_alarm_points_elsewhere_for_it() {
+        let view = &mut View::default();
+        answer(view, 0, 0);
+        let alarm = "relays are down: `quiet-mesh status` says which to mend first";
+        view.status.as_mut().unwrap().alarms.push(alarm.into());
+        let down = json!([{"station": 3, "place": {"x_m": 0.0, "y_m": 1110.0}, "rejoins": 0, "serves_floor": false}]);
+        let degrees = json!({"lat": 36.0, "lon": -112.0});
+        for (origin, place) in [
+            (Value::Null, "0, 1110 m"),
+            (degrees, "36.01000, -112.00000"),
+        ] {
+            hear_fence(view, 0, down.clone(), origin);
+            let page = text(view, 0);
+            assert!(
+                page.contains(place) && page.contains("relays are down"),
+                "{page}"
+            );
+            assert!(!page.contains("quiet-mesh status"), "{page}");
+        }
+        assert!(text(view, 60).contains("When the station last answered: relays are down"));
     }
 
     #[test]

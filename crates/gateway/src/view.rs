@@ -36,12 +36,14 @@ pub(crate) struct View {
     /// Grows with each change that the broker should hear of.
     pub edition: u64,
     pub status: Option<Status>,
+    /// When the station last gave its status, by this machine's clock.
+    pub answered_at: Option<Timestamp>,
     pub roster: Vec<RosterEntry>,
     pub fence: Option<FenceReport>,
     pub batteries: Vec<Battery>,
     pub rows: Option<Rows>,
     /// The runs that had members.
-    censuses: BTreeMap<Run, Census>,
+    pub censuses: BTreeMap<Run, Census>,
     /// The runs that have aborted since the last with a result.
     pub aborted: BTreeSet<Run>,
     pub losses: Losses,
@@ -66,18 +68,11 @@ pub(crate) struct Census {
 pub(crate) struct Visit {
     station: StationId,
     name: Option<String>,
-    place: Place,
+    pub place: Place,
     why: String,
     battery: Option<u8>,
-}
-
-/// A rover that the last census left out.
-#[derive(Serialize)]
-pub(crate) struct Missing {
-    station: StationId,
-    name: Option<String>,
-    /// The first of the season's censuses in a row that did.
-    since: Run,
+    /// The run that carried that level.
+    battery_run: Option<Run>,
 }
 
 impl View {
@@ -144,32 +139,14 @@ impl View {
         }
     }
 
-    /// The censuses of the present season, oldest first.
+    /// The censuses of the present season, oldest first. A new one has none until a run has committed in it.
     pub fn season(&self) -> impl DoubleEndedIterator<Item = &Census> {
-        let from = self.rows.as_ref().and_then(|it| it.season_from);
-        self.censuses.range(from.unwrap_or(0)..).map(|it| it.1)
-    }
-
-    /// Those that have been missing longest come first.
-    pub fn missing(&self) -> Vec<Missing> {
-        let excluded = self
-            .season()
-            .next_back()
-            .into_iter()
-            .flat_map(|it| &it.excluded);
-        let mut missing = Vec::from_iter(excluded.filter_map(|&station| {
-            let without = self
-                .season()
-                .rev()
-                .take_while(|it| it.excluded.binary_search(&station).is_ok());
-            Some(Missing {
-                station,
-                name: self.name(station),
-                since: without.last()?.run,
-            })
-        }));
-        missing.sort_by_key(|it| it.since);
-        missing
+        let present = self.status.as_ref().map(|it| it.season);
+        let from = match &self.rows {
+            Some(rows) if rows.season.is_some() && rows.season < present => Run::MAX,
+            rows => rows.as_ref().and_then(|it| it.season_from).unwrap_or(0),
+        };
+        self.censuses.range(from..).map(|it| it.1)
     }
 
     /// The relays that are down, in the order to mend them, and then those that soon will be.
@@ -182,6 +159,7 @@ impl View {
                 place,
                 why,
                 battery: battery.map(|it| it.percent),
+                battery_run: battery.map(|it| it.run),
             }
         };
         let down = self.fence.as_ref().map_or(&[][..], |it| &it.upkeep.down);
@@ -199,7 +177,7 @@ impl View {
         to_mend.chain(to_charge).collect()
     }
 
-    fn name(&self, station: StationId) -> Option<String> {
+    pub fn name(&self, station: StationId) -> Option<String> {
         self.roster.get(usize::from(station))?.name.clone()
     }
 
@@ -233,6 +211,7 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
     let (mut events, mut has_news) = (station.run_events(&archive::end(store)?.1)?, true);
     loop {
         let status = gateway.status()?;
+        gateway.view().answered_at = Some(Timestamp::now());
         // A station that goes back from a wrong clock takes back the aborts that it told by that.
         if status.clock.is_some() {
             let next = status.last_run.map_or(0, |it| it + 1);
@@ -245,7 +224,7 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
                 }
             }
         }
-        let gist = |it: &Status| (it.last_run, it.epoch, it.alarms.clone());
+        let gist = |it: &Status| (it.last_run, it.epoch, it.clock.is_some(), it.alarms.clone());
         if has_news || gateway.view().status.as_ref().map(gist) != Some(gist(&status)) {
             let (roster, rows) = (station.roster()?, station.rows()?);
             let (fence, batteries) = (station.fence()?, station.batteries()?);

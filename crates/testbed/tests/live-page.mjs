@@ -66,7 +66,7 @@ await legend("1 behind a cut").waitFor();
 await page.getByText(new RegExp(`Mend relay (${lost.join("|")}) first`)).waitFor();
 await page.getByText("Floor is not served").waitFor();
 await page.locator("polygon.unserved").first().waitFor();
-await page.getByText("Also down:").waitFor();
+await page.getByText("Also not running:").waitFor();
 
 // What has not changed is not drawn again, or a click on it could be lost.
 const row = await page.locator("#runs tr").last().elementHandle();
@@ -88,7 +88,7 @@ assert.ok(counts[3] > 10);
 
 await page.getByLabel("this run's progress").check();
 fault("heal");
-await page.getByText(/heard of (\d+) of \1 relays: 0 down\./).waitFor();
+await page.getByText(/heard of (\d+) of \1 relays\.$/).waitFor();
 
 // One station can be found, and is then large enough to point at.
 await page.getByLabel("Find a station").fill("<img src=x>");
@@ -188,9 +188,19 @@ run("fault", "flooded-out", "crash", `${weak}`);
 
 // Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
 await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
-await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
+await page.getByText(/and [1-9]\d* are running/).waitFor();
 await page.getByLabel("who committed").check();
 await page.locator('[data-state="relay up but not heard"]').first().waitFor();
+// The fence's lines, the legend and the run's row give the same counts, and only a dead relay is to be mended.
+await page.waitForFunction(() => {
+  const numbers = (id, pattern) => document.querySelector(id).innerText.match(pattern)?.slice(1).map(Number) ?? [];
+  const [missed, dead, running] = numbers("#upkeep", /Of the (\d+) that were not heard, (\d+) have no power.* and (\d+) are running/);
+  const [inRow] = numbers("#runs tr", /relays not heard (\d+) in all/);
+  const inLegend = numbers("#legend", /(\d+) relays with no power\s+(\d+) relays running but not heard/);
+  const [first] = numbers("#upkeep", /Mend relay (\d+)/);
+  const isDead = document.querySelector(`[data-station="${first}"][data-state="relay down"]`);
+  return isDead && missed === inRow && missed === dead + running && `${inLegend}` === `${[dead, running]}`;
+});
 const painted = () => page.locator('[data-state="relay down"]').count();
 const inLastRun = await painted();
 await page.getByLabel("this run's progress").check();
@@ -214,7 +224,7 @@ await flooded.stop();
 const bent = launch("hairpins", samePort);
 const strike = (...words) => run("fault", "hairpins-out", ...words);
 await page.goto(await bent.says(/http:\S+\/(?=\n)/));
-await page.getByText(/relays: 0 down/).waitFor();
+await page.getByText(/heard of (\d+) of \1 relays/).waitFor();
 await page.getByLabel("who committed").check();
 const fence = await page.locator('[data-state="relay up"]').evaluateAll((all) => [...new Set(all.map((it) => it.dataset.station))]);
 const bends = readFileSync("hairpins/stations.csv", "utf8").split("\n").filter((row) => row.includes("listener"));
@@ -234,7 +244,7 @@ strike("crash", `${fence}`);
 await page.getByText(/Run \d+ brought no news of the fence/).waitFor();
 assert.equal(await page.locator("#upkeep li, circle.mend, polygon.unserved").count(), 1);
 strike("heal");
-await page.getByText(/relays: 0 down/).waitFor();
+await page.getByText(/heard of (\d+) of \1 relays/).waitFor();
 await bent.stop();
 
 // Every rover is paused from the last silence of run 1.
@@ -252,6 +262,41 @@ await page.goto(await small.says(/http:\S+\/(?=\n)/));
 await outcome(1, "count 8").waitFor();
 await outcome(5, "committed with no members").waitFor();
 await small.stop();
+
+// With no posts it claims nothing of hiding. The crew's page is not calm while its station is hung or dead.
+writeRows("small/faults.csv", ["at,until,kind,stations"]);
+writeRows("small/posts.csv", readFileSync("small/posts.csv", "utf8").split("\n").slice(0, 1));
+const camp = launch("small", samePort, { out: "camp-out" });
+await page.goto(await camp.says(/http:\S+\/(?=\n)/));
+await page.getByText("This scenario has no posts").waitFor();
+await camp.says(/run 0:/);
+const gateway = spawn(process.env.QUIET_MESH, ["gateway", "camp-out/fleet/station-0", "--listen", "127.0.0.1:0"], { stdio: ["ignore", "ignore", "pipe"] });
+process.on("exit", () => gateway.kill());
+let logged = "";
+gateway.stderr.on("data", (text) => (logged += text));
+while (!/http:\S+\/\s/.test(logged)) await once(gateway.stderr, "data", { signal: AbortSignal.timeout(60_000) });
+const crew = await browser.newPage({ viewport: { width: 360, height: 700 } });
+const crewSees = async (pattern) => {
+  for (let tries = 0; tries < 600; tries++, await crew.waitForTimeout(200)) {
+    await crew.goto(logged.match(/http:\S+\//)[0]);
+    const text = await crew.locator("body").innerText();
+    if (pattern.test(text)) return text;
+  }
+  assert.fail(`the crew's page never showed ${pattern}`);
+};
+for (const kind of ["pause", "crash"]) {
+  await crewSees(/None needs a visit[^]*Nobody, as of run \d+/);
+  run("fault", "camp-out", kind, "0");
+  const text = await crewSees(/The station has not answered for \d+ s/);
+  assert.doesNotMatch(text, /Nobody|None needs/);
+  assert.match(text, /Not known now\. Every rover was counted in run \d+/);
+  assert.ok(await crew.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "a phone scrolls sideways");
+  await crew.screenshot({ path: process.argv[2].replace(".png", "-crew.png"), fullPage: true });
+  run("fault", "camp-out", "heal");
+}
+await crew.close();
+gateway.kill();
+await camp.stop();
 
 // A cluster that ends in its first run has no outcome to show.
 const brief = launch("small", samePort, { pace: 1000, out: "brief-out" });

@@ -9,7 +9,7 @@ use super::export::some_ids;
 const SHOWN: usize = 5;
 
 pub(super) fn lines(
-    FenceReport { run, upkeep }: &FenceReport,
+    FenceReport { run, upkeep, .. }: &FenceReport,
     batteries: &[Battery],
 ) -> Vec<(&'static str, String)> {
     let heard = upkeep.relays - upkeep.down.len() - upkeep.cut_off.len();

@@ -132,7 +132,7 @@ pub(super) fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
 /// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
 fn has_most_relays(client: &Client, last_run: Run) -> bool {
     let report = client.fence().ok().flatten();
-    report.is_some_and(|FenceReport { run, upkeep }| {
+    report.is_some_and(|FenceReport { run, upkeep, .. }| {
         run >= last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
     })
 }

@@ -89,6 +89,11 @@ impl Node {
         self.account.snapshot.season_from()
     }
 
+    /// The season of the station's snapshot. It is behind the fleet's until a run of a new one has been proposed.
+    pub fn season_of_rows(&self) -> u32 {
+        self.account.snapshot.season()
+    }
+
     /// Each rover's values by field, if `run` wrote the station's snapshot. A row that was last
     /// written in an earlier season is left out, as it is of `season_sum`.
     pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {

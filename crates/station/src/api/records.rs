@@ -74,7 +74,7 @@ impl<'a> Records<'a> {
             .last_decided()
             .filter(|&run| is_settled(&state, run))?;
         let (season_from, rows) = (state.node.season_from(), state.node.rows_of(run)?);
-        let identity = state.identity.clone();
+        let (season, identity) = (state.node.season_of_rows(), state.identity.clone());
         drop(state);
         let row = |(station, values): (_, Vec<u32>)| {
             let fields = identity.fleet.fields().iter().zip(values);
@@ -87,6 +87,7 @@ impl<'a> Records<'a> {
         let rows = rows.into_iter().map(row).collect();
         Some(Rows {
             run,
+            season: Some(season),
             season_from,
             rows,
         })

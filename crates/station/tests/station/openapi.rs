@@ -139,7 +139,14 @@ fn every_kind_of_answer_fits_the_description() {
         .unwrap()
         .upkeep(&Vec::from_iter(4..12));
     assert!(!upkeep.down.is_empty() && !upkeep.unserved.is_empty());
-    let fence = json!(FenceReport { run: 0, upkeep });
+    let fence = json!(FenceReport {
+        run: 0,
+        origin: Some(quiet_mesh_core::Origin {
+            lat: 36.0,
+            lon: -112.0
+        }),
+        upkeep
+    });
     api.check("/components/schemas/Fence", &fence).unwrap();
     (1..4).for_each(|id| site.stop(id));
     site.play_through(3);

@@ -33,7 +33,15 @@ const COLOURS = {
   "relay up but not heard": "#ffb3c1",
   retired: "none",
 };
-let fleet, state, svgs, drawn, chosen, watchdog;
+// The legend's words, where a state's name would mix up what the launcher knows with what a run heard.
+const WORDS = {
+  down: "with no power",
+  "relay up": "relays running",
+  "relay paused": "relays paused",
+  "relay down": "relays with no power",
+  "relay up but not heard": "relays running but not heard",
+};
+let fleet, state, svgs, drawn, chosen, watchdog, heardAt;
 
 const byId = (id) => document.getElementById(id);
 const number = (value) => value.toLocaleString("en");
@@ -84,10 +92,7 @@ function duringRun(id) {
 
 function afterRun(id) {
   if (fleet.roles[id] === "relay") {
-    // Only a result names every station that a run missed, and no run can tell why it did.
-    const [missed, { power }] = [state.runs[0]?.result?.relays_down, state.stations[id]];
-    if (missed && !missed.includes(id)) return "relay up";
-    return !power && (missed || state.fence?.cut_off.includes(id)) ? "relay up but not heard" : duringRun(id);
+    return state.unheard?.running.includes(id) ? "relay up but not heard" : duringRun(id);
   }
   if (!state.runs.length) return "with no run yet";
   return { true: "committed", false: "aborted", null: "silent" }[state.committed[id]];
@@ -120,7 +125,7 @@ function showClock({ run, slot, ns, phases, air_seconds, ended, runs }) {
     `on the ${fleet.schedule} schedule. A quorum is ${fleet.quorum} of the ${fleet.rovers} rovers.`;
 }
 
-function showMesh({ stations, cuts, runs, areas, fence }) {
+function showMesh({ stations, cuts, runs, areas, fence, unheard }) {
   const isNow = byId("view-now").checked;
   // The last run's outcomes belong where the rovers were then.
   const [svg, shapes] = isNow ? [svgs[0], areas[0]] : [svgs[1] ?? svgs[0], areas[1]];
@@ -132,7 +137,7 @@ function showMesh({ stations, cuts, runs, areas, fence }) {
   }
   const entry = (count, label, look) => (count ? [element("li", {}, element("i", look), `${count} ${label}`)] : []);
   const entries = Object.entries(COLOURS).flatMap(([label, colour]) =>
-    entry(labels.filter((it) => it === label).length, label, { style: `background: ${colour}` }),
+    entry(labels.filter((it) => it === label).length, WORDS[label] ?? label, { style: `background: ${colour}` }),
   );
   const coordinator = runs[0]?.result?.coordinator;
   const rings = {
@@ -140,7 +145,7 @@ function showMesh({ stations, cuts, runs, areas, fence }) {
     excluded: [(!isNow && runs[0]?.excluded) || [], "excluded from the result"],
     coordinator: [Number.isInteger(coordinator) ? [coordinator] : [], "coordinator"],
     weak: [fence?.weak.map((it) => it.station) ?? [], "whose loss would break the fence"],
-    mend: [fence?.down.slice(0, 1).map((it) => it.station) ?? [], "to mend first"],
+    mend: [unheard?.not_running.slice(0, 1) ?? [], "to mend first"],
   };
   byId("legend").replaceChildren(
     ...entries,
@@ -154,22 +159,26 @@ function showMesh({ stations, cuts, runs, areas, fence }) {
   byId("chosen").textContent = labels[chosen] ? `Station ${chosen}: ${facts.filter(Boolean).join(", ")}.` : "";
 }
 
-function showFence({ fence, runs }) {
+function showFence({ fence, unheard, runs }) {
   byId("fence").hidden = !fleet.has_fence;
   const item = (...parts) => element("li", {}, ...parts);
   const none = runs.length ? `Run ${runs[0].run} brought no news of the fence.` : "No run has brought news of the fence yet.";
   if (!fence) return update(byId("upkeep"), [item(none)]);
   const { run, relays, down, cut_off, unserved, weak } = fence;
-  const more = cut_off.length ? `, and ${cut_off.length} more down or cut off` : "";
+  const { not_running, running } = unheard;
+  const missed = not_running.length + running.length;
+  const hearer = runs[0].committed ? `Run ${run}` : `Run ${run} did not commit. The rover that knew most`;
+  const causes = ` Of the ${missed} that were not heard, ${not_running.length} have no power or are paused now, and ${running.length} are running.`;
   const doubt = cut_off.length ? ", unless it is served behind a break." : ".";
   const stretch = ([from, to]) => (from === to ? ["near relay ", link(from)] : ["from relay ", link(from), " to ", link(to)]);
   const gain = ({ rejoins, serves_floor }) =>
     rejoins ? `: up to ${rejoins} relays lie behind it.` : serves_floor ? ": it serves floor again." : ".";
-  const others = down.slice(1, LISTED).flatMap((it) => [" ", link(it.station)]);
+  const first = (id) => item("Mend relay ", link(id), " first", gain(down.find((it) => it.station === id) ?? {}));
+  const others = not_running.slice(1, LISTED).flatMap((id) => [" ", link(id)]);
   update(byId("upkeep"), [
-    item(`Run ${run} heard of ${relays - down.length - cut_off.length} of ${relays} relays: ${down.length} down${more}.`),
-    ...down.slice(0, 1).map((it) => item("Mend relay ", link(it.station), " first", gain(it))),
-    ...(others.length ? [item("Also down:", ...others, down.length > LISTED ? " and more." : ".")] : []),
+    item(`${hearer} heard of ${relays - missed} of ${relays} relays.${missed ? causes : ""}`),
+    ...not_running.slice(0, 1).map(first),
+    ...(others.length ? [item("Also not running:", ...others, not_running.length > LISTED ? " and more." : ".")] : []),
     ...unserved.map(({ near }) => item("Floor is not served ", ...stretch(near), doubt)),
     ...weak.map((it) => item("If relay ", link(it.station), ` fails too, it cuts off ${it.cuts_off}.`)),
   ]);
@@ -178,8 +187,10 @@ function showFence({ fence, runs }) {
 function showRuns({ runs }) {
   const brief = (value) => (value.length > LISTED ? `${value.length} in all` : value.join(" ") || "none");
   const text = (value) => (Array.isArray(value) ? brief(value.map((it) => JSON.stringify(it))) : JSON.stringify(value));
+  // A run cannot tell a relay that is down from one behind a break.
+  const word = (key) => (key === "relays_down" ? "relays not heard" : key);
   const result = (value) =>
-    value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${key} ${text(it)}`).join(", ") : text(value);
+    value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${word(key)} ${text(it)}`).join(", ") : text(value);
   const outcome = (run) => {
     if (!run.committed) return run.aborted ? "aborted" : "no answer";
     return run.excluded.length === run.committed + run.aborted + run.silent ? "committed with no members" : result(run.result);
@@ -224,8 +235,9 @@ function showPosts({ heard, heard_block, stations }) {
     "one-speaker": `A post with any live station in range expects ${number(Math.round(heard?.slots / stations.length))}, however many it has.`,
     aloha: "On this schedule the count shows how many stations are near a post.",
   }[fleet.schedule];
-  const none = heard ? "Nothing is heard." : "There are no counts while the channel is not running.";
-  byId("heard").textContent = counts.length ? `From ${number(least)} to ${number(most)}. ${law}` : none;
+  const none = heard ? "No run has been recorded yet." : "There are no counts while the channel is not running.";
+  const told = counts.length ? `From ${number(least)} to ${number(most)}. ${law}` : none;
+  byId("heard").textContent = fleet.post_ids.length ? told : "This scenario has no posts, so this shows nothing of what one would hear.";
 }
 
 function show() {
@@ -233,6 +245,12 @@ function show() {
   byId("view-now").disabled = state.ended;
   byId("view-last").checked ||= state.ended;
   for (const part of [showClock, showMesh, showFence, showRuns, showPosts]) part(state);
+}
+
+function showLost() {
+  const since = heardAt ? `, so this is how it stood at ${heardAt.toLocaleTimeString("en-GB")}` : "";
+  byId("lost").textContent = `The cluster does not answer${since}. Trying again.`;
+  document.body.dataset.link = "lost";
 }
 
 // The stream stays open in a hidden tab, which so learns of the end. After the end it is asked for
@@ -249,16 +267,16 @@ function follow() {
     state = undefined;
   });
   events.addEventListener("state", ({ data }) => {
-    state = JSON.parse(data);
+    [state, heardAt] = [JSON.parse(data), new Date()];
     document.body.dataset.link = state.ended ? "ended" : "live";
     // A launcher that is stopped leaves the stream open.
     clearTimeout(watchdog);
-    if (!state.ended) watchdog = setTimeout(() => (document.body.dataset.link = "lost"), STALE_MS);
+    if (!state.ended) watchdog = setTimeout(showLost, STALE_MS);
     show();
   });
   events.addEventListener("error", () => {
     events.close();
-    if (!state?.ended) document.body.dataset.link = "lost";
+    if (!state?.ended) showLost();
     setTimeout(follow, RETRY_MS);
   });
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use hyper::body::Bytes;
 use quiet_mesh_client::{Client, FenceReport, Status};
-use quiet_mesh_core::{Fleet, Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Fleet, Place, Run, StationId, Time, Timing, Upkeep};
 use quiet_mesh_radio::control::{Control, Steered};
 use quiet_mesh_scenario::{Map, Scenario};
 use quiet_mesh_sim::Power;
 use quiet_mesh_sim::player::{Experiment, Scoreboard, Scores};
 use quiet_mesh_station::Folder;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::apertures::OpenApertures;
@@ -28,6 +29,26 @@ pub(super) struct View {
     pub map: Bytes,
     pub state: Bytes,
     pub is_last: bool,
+}
+
+/// The relays that a run did not hear. No run can tell why, but the launcher knows which are running now.
+#[derive(Serialize)]
+struct Unheard {
+    /// Those that are paused are among these. The one to mend first comes first.
+    not_running: Vec<StationId>,
+    running: Vec<StationId>,
+}
+
+impl Unheard {
+    fn of(upkeep: &Upkeep, power: &[Power]) -> Self {
+        let down = upkeep.down.iter().map(|it| it.station);
+        let (running, not_running) = (down.chain(upkeep.cut_off.iter().copied()))
+            .partition(|&id| power.get(usize::from(id)) == Some(&Power::Up));
+        Unheard {
+            not_running,
+            running,
+        }
+    }
 }
 
 pub(super) struct Watcher {
@@ -153,6 +174,7 @@ impl Watcher {
             "air_seconds": timing.air_seconds(),
             "areas": areas,
             "fence": report,
+            "unheard": report.map(|it| Unheard::of(&it.upkeep, &scores.power)),
             "stations": stations,
             "cuts": steered.map_or(scores.cuts, |it| it.cuts),
             "committed": scores.committed,
@@ -203,6 +225,7 @@ impl Watcher {
         let report = match down.and_then(|it| serde_json::from_value::<Vec<_>>(it.clone()).ok()) {
             Some(down) => Some(FenceReport {
                 run: last.run,
+                origin: None,
                 upkeep: fence.upkeep(&down),
             }),
             None => (up.iter().step_by(up.len() / 8 + 1))

@@ -169,9 +169,14 @@ impl Handlers {
         }
         let unknown = || Cause::NoRunYet.because("no run has brought word of the fence yet");
         let news = state.fence.clone().ok_or_else(unknown)?;
+        let origin = state.identity.card.roster.origin;
         drop(state);
         let (run, upkeep) = (news.run, news.layout.upkeep(&news.unheard));
-        Ok(Response::json(&FenceReport { run, upkeep }))
+        Ok(Response::json(&FenceReport {
+            run,
+            origin,
+            upkeep,
+        }))
     }
 
     /// What `look` finds as soon as it `has_news`, or after `wait`.
