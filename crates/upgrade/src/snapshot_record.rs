@@ -13,6 +13,9 @@ use crate::records::{ADOPTED, HANDOVERS, HELD, OUTBOX, Records, SNAPSHOT, UNPROV
 /// A row began with its term, and the counts of its run and of its claim's.
 const RUN_COLUMNS: usize = 3;
 
+/// An empty list: of the notes that a proposal has gained at its end, or the receipts that an outbox has.
+const NONE_SINCE: &[()] = &[];
+
 /// An epoch, and one of its runs.
 type Page = (u32, Run);
 
@@ -101,6 +104,7 @@ impl<'a> Snapshot<'a> {
             head,
             rows,
             Raw(self.rest.bytes),
+            NONE_SINCE,
         );
         encoded(Record::Snapshot, &snapshot)
     }
@@ -134,7 +138,13 @@ fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) 
 pub fn convert_snapshot(record: &[u8], fleet: &Fleet) -> Result<Vec<u8>> {
     let mut rest = Value::of(SNAPSHOT, record)?;
     let (fields, is_proposal, head): (Vec<Field>, u32, Head) = rest.part()?;
-    Ok(Record::Snapshot.encode(&(fields, is_proposal, headed(head, fleet), Raw(rest.bytes))))
+    Ok(Record::Snapshot.encode(&(
+        fields,
+        is_proposal,
+        headed(head, fleet),
+        Raw(rest.bytes),
+        NONE_SINCE,
+    )))
 }
 
 /// It took the place of term 0 with every bit flipped, which made it later than the row's run.
@@ -170,7 +180,7 @@ pub(crate) fn convert(
     if let Some(value) = records.get(OUTBOX)? {
         write.push(match value.format {
             ..6 => outbox_of_format_5(value)?,
-            _ => as_it_is(Record::Outbox, value),
+            _ => encoded(Record::Outbox, &(Raw(value.bytes), NONE_SINCE)),
         });
     }
     match records.get(UNPROVEN)? {
@@ -227,8 +237,13 @@ fn outbox_of_format_5(mut value: Value) -> Result<(Record, Vec<u8>)> {
     let open =
         (open.into_iter()).map(|(letter, carried)| (letter.clone(), letter.1 as u32, carried));
     let ended = ended.into_iter().map(|it| (it, None::<()>));
-    let row_cipher = (0 as Run, Vec::<()>::new());
-    let outbox = (Vec::from_iter(open), Vec::from_iter(ended), row_cipher);
+    let before_deadline = (0 as Run, Vec::<()>::new());
+    let outbox = (
+        Vec::from_iter(open),
+        Vec::from_iter(ended),
+        before_deadline,
+        NONE_SINCE,
+    );
     Ok(encoded(Record::Outbox, &outbox))
 }
 

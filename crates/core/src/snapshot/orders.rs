@@ -169,7 +169,7 @@ impl Bundle {
         let runs = (run + 1).saturating_sub(self.since);
         let steps = runs.saturating_sub(EXACT_WAIT).div_ceil(WAIT_STEP);
         let wait = (runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT) as u32;
-        let lot = (hash(&(run, self)) >> (Digest::BITS - HASH_BITS)) as u32;
+        let lot = (hash(&(run, &self.letters)) >> (Digest::BITS - HASH_BITS)) as u32;
         let notes = self.notes.iter().copied().map(Item::Note);
         let items = self.letters.iter().map(Item::Letter).chain(notes);
         let size: usize = items.map(Item::size).sum();

@@ -12,4 +12,4 @@ pub(crate) mod pieces;
 pub const TAG_LEN: usize = 16;
 
 /// Part of the frames' key, so that a program never reads a frame of another layout as its own.
-pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 22";
+pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 23";

@@ -333,8 +333,12 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
             match sim.node(*sender).unwrap().order_fate(order.id) {
                 Some(OrderFate::Delivered { run, .. }) => {
                     assert_eq!(carriers.last().map(|it| *it.0), Some(run), "{seed}");
-                    let holders =
-                        rovers(&sim).filter(|&id| id == 0 || committed(&sim, id, run).is_some());
+                    let holds = |id: StationId, run| {
+                        let learned = sim[id].node.learned(run, &sim[id].store).unwrap();
+                        committed(&sim, id, run).or(learned).is_some()
+                    };
+                    let holders = rovers(&sim)
+                        .filter(|&id| id == 0 || carriers.iter().any(|it| holds(id, *it.0)));
                     assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
                     arrived += 1;
                 }

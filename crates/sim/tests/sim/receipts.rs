@@ -200,9 +200,8 @@ fn rovers_that_take_turns_confirm_an_order_to_all() {
             };
             sim.order(0, sent).unwrap();
             // No two runs in a row share a quorum.
-            for apart in [2..5, 5..8, 2..5, 5..8] {
-                sim.medium()
-                    .set_cuts(&Vec::from_iter(apart.map(|id| vec![id])));
+            for apart in [[1, 3, 5], [2, 4, 6]].repeat(2) {
+                sim.medium().set_cuts(&apart.map(|id| vec![id]));
                 sim.play_run(&mut ());
                 assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
             }

@@ -105,13 +105,13 @@ fn every_kind_of_answer_fits_the_description() {
     site.play_through(0);
     site.start_stations([1]);
     site.restart_wiped(2);
-    site.play_through(2);
     assert_eq!(api.ask(&site, 0, &ask_after, "", 200)["status"], "carried");
     let withdraw = format!("DELETE /v1/orders/{}", sent["id"].as_str().unwrap());
     assert_eq!(
         api.ask(&site, 0, &withdraw, "", 200)["status"],
         "withdrawing"
     );
+    site.play_through(2);
     let page = api.ask(&site, 1, "GET /v1/runs?from=0", "", 200);
     assert!(page["runs"][0]["learned"].is_object() && page["runs"][1]["recovery"].is_object());
     api.ask(&site, 0, "GET /v1/runs/latest", "", 200);

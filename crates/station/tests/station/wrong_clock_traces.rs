@@ -181,7 +181,7 @@ fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
     site.start_stations([3]);
     site.play_through(8);
     assert_eq!(site.client(1).inbox(0).unwrap(), []);
-    assert_eq!(site.order_status(3, id), OrderStatus::Unknown);
+    assert_eq!(site.order_status(3, id), OrderStatus::Withdrawn);
 }
 
 #[test]
