@@ -11,6 +11,8 @@ const run = (...words) => execFileSync(process.env.QUIET_MESH, words, { encoding
 const fault = (...words) => run("fault", "fenced-out", ...words);
 const writeRows = (path, rows) => writeFileSync(path, rows.join("\n"));
 
+process.setMaxListeners(20);
+
 function launch(name, live, { pace = 3, out = `${name}-out` } = {}) {
   const words = ["cluster", name, "--out", out, "--seed", "1", "--keep-running", "--pace", `${pace}`, live];
   const child = spawn(process.env.QUIET_MESH, words, { stdio: ["ignore", "pipe", "inherit"] });

@@ -303,6 +303,15 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
             }
         }
     }
+    // A run that nobody committed stands if a later one follows it, and its voters then learn it.
+    for (id, run) in rovers(sim).flat_map(|id| (0..40).map(move |run| (id, run))) {
+        if let Some(decision) = sim[id].node.learned(run, &sim[id].store).unwrap() {
+            assert_eq!(
+                results.entry(run).or_insert((decision.clone(), 0)).0,
+                decision
+            );
+        }
+    }
     (sent, results)
 }
 
