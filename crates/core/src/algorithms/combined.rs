@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::census::{CENSUS, FOLLOWS};
 use super::orders::ORDERS;
-use super::{CatalogError, Needs, RunContext, filled_bits};
+use super::{CatalogError, Needs, RunContext, filled_bits, widened};
 use crate::{Algorithm, Field, FieldKind, MAX_FIELDS, Member, Run, StationId};
 
 /// Runs each of its parts on the fields that it asks for. Fields of one name are one field.
@@ -171,6 +171,16 @@ impl Algorithm for Combined {
             }
         }
         results.into()
+    }
+
+    fn longest_like(&self, result: &Value, rovers: usize) -> Value {
+        let mut longest = widened(result);
+        for part in &self.parts {
+            if let Some(own) = longest.get_mut(&part.key) {
+                *own = part.algorithm.longest_like(own, rovers);
+            }
+        }
+        longest
     }
 
     fn memo(&self, field: &str, station: StationId, run: Run, result: &Value) -> u32 {

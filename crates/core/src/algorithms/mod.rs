@@ -24,7 +24,7 @@ pub use self::field::{Field, FieldKind, MAX_FIELDS};
 pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
 pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES, ORDERS};
 pub use self::stateful::{MAX_STATE_LEN, Needs, RunContext, Stateful};
-use crate::{Run, StationId};
+use crate::{MAX_STATIONS, Run, StationId};
 
 /// A choice of algorithms that cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +75,20 @@ pub trait Algorithm: Send + Sync {
         self.fields().iter().map(|field| field.bits as usize).sum()
     }
 
+    /// A result with as many items, as long texts and as great numbers as any that it gives for so many
+    /// `rovers`. Relays see the length of a result that is passed on, so that is padded to this one's.
+    /// None will do if the inputs change only its numbers, booleans and nulls.
+    fn longest_result(&self, rovers: usize) -> Option<Value> {
+        let _ = rovers;
+        None
+    }
+
+    /// What `result` is padded to. It depends on no input.
+    #[doc(hidden)]
+    fn longest_like(&self, result: &Value, rovers: usize) -> Value {
+        (self.longest_result(rovers)).unwrap_or_else(|| widened(result))
+    }
+
     #[doc(hidden)]
     fn needs(&self) -> Needs {
         Needs::default()
@@ -93,6 +107,25 @@ pub trait Algorithm: Send + Sync {
         let _ = context;
         self.evaluate(members)
     }
+}
+
+/// `value` with the widest number in place of each number, boolean and null.
+fn widened(value: &Value) -> Value {
+    match value {
+        Value::Null | Value::Bool(_) | Value::Number(_) => u64::MAX.into(),
+        Value::String(_) => value.clone(),
+        Value::Array(all) => all.iter().map(widened).collect(),
+        Value::Object(all) => all
+            .iter()
+            .map(|(name, it)| (name.clone(), widened(it)))
+            .collect(),
+    }
+}
+
+/// A map from the greatest keys of `field` to numbers of stations, with an item for each of `rovers` at most.
+fn fullest_map(field: &Field, rovers: usize) -> Value {
+    let keys = (0..=field.max()).rev().take(rovers);
+    keys.map(|key| (format!("{key}"), MAX_STATIONS)).collect()
 }
 
 /// The width of those of `fields` that clients fill.

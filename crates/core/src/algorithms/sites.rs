@@ -48,6 +48,10 @@ impl Stateful for Sites {
         len(rovers) + rovers * (len(u16::MAX.into()) + len(MAX_STATIONS) + len(self.grace.into()))
     }
 
+    fn longest_result(&self, rovers: usize) -> Option<Value> {
+        Some(super::fullest_map(&self.fields()[0], rovers))
+    }
+
     fn step(&self, members: &[Member<'_>], taken: &mut Self::State) -> Value {
         taken.retain(|&site, (holder, missed)| {
             match members.binary_search_by_key(holder, |member| member.station) {

@@ -34,6 +34,12 @@ pub trait Stateful: Send + Sync {
     fn max_state_len(&self, rovers: usize) -> usize {
         256 + 8 * rovers
     }
+
+    /// As [`Algorithm::longest_result`].
+    fn longest_result(&self, rovers: usize) -> Option<Value> {
+        let _ = rovers;
+        None
+    }
 }
 
 /// What an algorithm needs besides its members' inputs.
@@ -94,6 +100,10 @@ impl<S: Stateful> Algorithm for WithState<S> {
 
     fn evaluate(&self, members: &[Member<'_>]) -> Value {
         self.0.step(members, &mut S::State::default())
+    }
+
+    fn longest_result(&self, rovers: usize) -> Option<Value> {
+        self.0.longest_result(rovers)
     }
 
     fn needs(&self) -> Needs {

@@ -136,6 +136,19 @@ impl Algorithm for Statistic {
             Function::Vote => plurality(&values),
         }
     }
+
+    fn longest_result(&self, rovers: usize) -> Option<Value> {
+        let holder = json!({ "station": MAX_STATIONS, "value": u32::MAX });
+        match self.function {
+            Function::Min | Function::Max => Some(holder),
+            Function::Top(count) => Some(vec![holder; count.min(rovers)].into()),
+            Function::Vote => {
+                let votes = super::fullest_map(&self.field, rovers);
+                Some(json!({ "count": rovers, "winner": u32::MAX, "votes": votes }))
+            }
+            Function::Mean | Function::Quantiles(_) | Function::Histogram(_) => None,
+        }
+    }
 }
 
 fn mean(values: &[u32]) -> Value {

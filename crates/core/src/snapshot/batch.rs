@@ -1,34 +1,46 @@
 //! The form in which missed results cross a fence: many under one seal, with a number for each usual name.
 //!
-//! Relays see its length. So every number, boolean and null takes as much as any other, and each
-//! result's texts are padded. Other names are texts, since they may be values, as a site's is.
+//! Relays see its length. They know how many rovers a run has excluded, and which relays were down. All else is
+//! padded to the [longest](crate::Algorithm::longest_result) that the inputs could have made it.
 
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
-use super::decision::Ids;
-use crate::{Decision, Fleet, Run};
+use crate::algorithms::contain;
+use crate::fleet::lengths::room::MAX_RESULT_LEN;
+use crate::{Decision, Fleet, Run, StationId};
 
+/// No algorithm states the longest texts of orders, so a result's texts are also padded to a multiple of this.
 const TEXT_STEP: usize = 64;
 
 /// Those in the results of the built-in algorithms.
 const NAMES: &str = "coordinator count sum season_sum follows relays_down station value mean edges \
                      counts winner votes id from to text given last_run";
 
-/// One [`Packed`] after another.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Batch(Vec<u8>);
+pub(crate) struct Batch {
+    /// One after another, each as postcard has the bytes of a [`Packed`] and its padding.
+    bytes: Vec<u8>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Packed {
     run: Run,
-    excluded: Ids,
+    excluded: Excluded,
     result: Item,
     /// The result's texts, and then padding.
     text: String,
+}
+
+/// The shorter form. Its length follows from the number of ids alone.
+#[derive(Serialize, Deserialize)]
+enum Excluded {
+    Ids(Vec<[u8; 2]>),
+    /// A bit for each station.
+    Bits(Vec<u8>),
 }
 
 /// That of a text. No result that is passed on has a longer one.
@@ -40,6 +52,8 @@ enum Item {
     Text(Len),
     List(Vec<Item>),
     Map(Vec<(Name, Item)>),
+    /// A map from numbers to numbers, such as sites to their holders. It is never longer than the `Map`.
+    Table(Vec<(u32, u32)>),
 }
 
 /// The length of a text, or the complement of a place among the usual names.
@@ -57,33 +71,69 @@ enum Scalar {
 impl Batch {
     /// Adds a decision, unless it has others and would then outgrow its `room`.
     pub fn add(&mut self, fleet: &Fleet, run: Run, decision: &Decision, room: usize) -> bool {
-        let mut text = String::new();
-        let result = Item::of(&decision.result, &usual_names(fleet), &mut text);
-        let padding = text.len().next_multiple_of(TEXT_STEP) - text.len();
-        let packed = Packed {
-            run,
-            excluded: Ids::of(&decision.excluded),
-            result,
-            text: text + &" ".repeat(padding),
-        };
+        let pack = |result| Packed::bytes(fleet, run, &decision.excluded, result);
+        let rovers = fleet.class().rovers();
+        let longest = contain(|| fleet.algorithm().longest_like(&decision.result, rovers));
+        let padded = longest
+            .as_ref()
+            .map_or(0, |it| pack(it).len().min(MAX_RESULT_LEN));
+        let mut packed = pack(&decision.result);
+        packed.resize(packed.len().max(padded), 0);
         let bytes = postcard::to_allocvec(&packed).expect("plain data");
-        let fits = self.0.is_empty() || self.0.len() + bytes.len() <= room;
-        self.0.extend(bytes.into_iter().filter(|_| fits));
+        let fits = self.bytes.is_empty() || self.bytes.len() + bytes.len() <= room;
+        self.bytes.extend(bytes.into_iter().filter(|_| fits));
         fits
     }
 
     /// It ends at the first that is no decision of the `fleet`.
     pub fn decisions(&self, fleet: &Fleet) -> impl Iterator<Item = (Run, Decision)> {
-        let (mut rest, names) = (&self.0[..], usual_names(fleet));
+        let (mut rest, names) = (&self.bytes[..], usual_names(fleet));
         core::iter::from_fn(move || {
-            let packed: Packed;
-            (packed, rest) = postcard::take_from_bytes(rest).ok()?;
-            let result = packed.result.unpack(&names, &mut &*packed.text)?;
-            Some((
-                packed.run,
-                packed.excluded.decision(result, fleet.class().stations)?,
-            ))
+            let padded;
+            (padded, rest) = postcard::take_from_bytes(rest).ok()?;
+            let packed: Packed = postcard::from_bytes(padded).ok()?;
+            let decision = Decision {
+                excluded: packed.excluded.ids(),
+                result: packed.result.unpack(&names, &mut &*packed.text)?,
+            };
+            Some((packed.run, decision.checked(fleet.class().stations)?))
         })
+    }
+}
+
+impl Packed {
+    fn bytes(fleet: &Fleet, run: Run, excluded: &[StationId], result: &Value) -> Vec<u8> {
+        let mut text = String::new();
+        let result = Item::of(result, &usual_names(fleet), &mut text);
+        let padding = text.len().next_multiple_of(TEXT_STEP) - text.len();
+        let packed = Packed {
+            run,
+            excluded: Excluded::of(excluded, fleet.class().stations),
+            result,
+            text: text + &" ".repeat(padding),
+        };
+        postcard::to_allocvec(&packed).expect("plain data")
+    }
+}
+
+impl Excluded {
+    fn of(ids: &[StationId], stations: usize) -> Excluded {
+        let mut bits = vec![0; stations.div_ceil(8)];
+        if size_of_val(ids) <= bits.len() {
+            return Excluded::Ids(ids.iter().map(|id| id.to_le_bytes()).collect());
+        }
+        (ids.iter()).for_each(|&id| bits[usize::from(id / 8)] |= 1 << (id % 8));
+        Excluded::Bits(bits)
+    }
+
+    fn ids(self) -> Vec<StationId> {
+        match self {
+            Excluded::Ids(ids) => ids.into_iter().map(StationId::from_le_bytes).collect(),
+            Excluded::Bits(bits) => {
+                let ids = (0..8 * bits.len()).filter(|id| bits[id / 8] >> (id % 8) & 1 == 1);
+                ids.map(|id| id as StationId).collect()
+            }
+        }
     }
 }
 
@@ -110,6 +160,7 @@ impl Item {
             Value::Array(all) => {
                 Item::List(all.iter().map(|it| Item::of(it, names, text)).collect())
             }
+            Value::Object(all) if let Some(table) = table(all) => Item::Table(table),
             Value::Object(all) => {
                 let pair = |(name, it): (&String, _)| {
                     let name = match names.iter().position(|it| it == name) {
@@ -136,15 +187,27 @@ impl Item {
                 Value::Array(all.collect::<Option<_>>()?)
             }
             Item::Map(all) => {
-                let mut map = serde_json::Map::new();
+                let mut map = Map::new();
                 for (name, it) in all {
                     let usual = names.get(usize::from(!u16::from_le_bytes(name))).cloned();
                     map.insert(usual.or_else(|| take(name, text))?, it.unpack(names, text)?);
                 }
                 map.into()
             }
+            Item::Table(all) => all
+                .into_iter()
+                .map(|(key, it)| (format!("{key}"), it))
+                .collect(),
         })
     }
+}
+
+fn table(map: &Map<String, Value>) -> Option<Vec<(u32, u32)>> {
+    let pair = |(name, value): (&String, &Value)| {
+        let key = name.parse().ok().filter(|key| format!("{key}") == *name)?;
+        Some((key, value.as_u64()?.try_into().ok()?))
+    };
+    map.iter().map(pair).collect()
 }
 
 fn put(part: &str, text: &mut String) -> Len {
@@ -158,7 +221,7 @@ fn take(len: Len, text: &mut &str) -> Option<String> {
     Some(part.into())
 }
 
-const _: () = assert!(crate::fleet::lengths::room::MAX_RESULT_LEN <= i16::MAX as usize);
+const _: () = assert!(MAX_RESULT_LEN <= i16::MAX as usize);
 
 #[test]
 fn a_batch_reads_back_and_its_length_shows_no_number_and_little_of_a_text() {
@@ -179,7 +242,7 @@ fn a_batch_reads_back_and_its_length_shows_no_number_and_little_of_a_text() {
     let lens = (values.as_array().unwrap().iter().zip(1..)).map(|(value, len)| {
         let results = [
             json!({ "a": [value, {}], "text": "é".repeat(len) }),
-            json!({ "b": { "a".repeat(len): "x", "c": value } }),
+            json!({ "b": { "a".repeat(len): "x", "c": value }, "d": { "7": value }, "e": { "07": 1 } }),
         ];
         let decision = |result| Decision {
             excluded: vec![1, 4],
@@ -192,7 +255,7 @@ fn a_batch_reads_back_and_its_length_shows_no_number_and_little_of_a_text() {
         assert!(all.iter().all(|it| batch.add(&fleet, it.0, &it.1, 1_000)));
         assert!(!batch.add(&fleet, 9, &decision(json!({ "late": 0 })), 0));
         assert_eq!(Vec::from_iter(batch.decisions(&fleet)), all);
-        batch.0.len()
+        batch.bytes.len()
     });
     assert_eq!(alloc::collections::BTreeSet::from_iter(lens).len(), 1);
 }
@@ -215,9 +278,77 @@ fn a_batch_s_bytes() {
     let mut batch = Batch::default();
     for (run, excluded, result) in [
         (300, vec![3, 150], usual),
-        (299, Vec::from_iter(0..100), json!(0)),
+        (299, Vec::from_iter(0..100), json!({ "4": 9, "300": 150 })),
     ] {
         assert!(batch.add(&fleet, run, &Decision { excluded, result }, 1_000));
     }
-    crate::crypto::golden::pin("batch", &batch.0);
+    crate::crypto::golden::pin("batch", &batch.bytes);
+}
+
+#[test]
+fn no_length_shows_who_is_excluded_or_what_a_shipped_algorithm_was_given() {
+    use alloc::collections::BTreeSet;
+
+    use crate::wire::mix::mix;
+    use crate::{Catalog, Class, Field, Member, Role};
+
+    const ROVERS: StationId = 300;
+    let names = [
+        "census",
+        "sites",
+        "min",
+        "top:5:reading",
+        "vote",
+        "vote:choice",
+        "mean",
+        "quantiles",
+        "histogram",
+    ];
+    for (name, excluded) in names
+        .into_iter()
+        .flat_map(|it| [1, 12, 40].map(|count| (it, count)))
+    {
+        let algorithm = Catalog::default().resolve(&[name.into()]).unwrap();
+        let mut class = Class::new(ROVERS.into(), 4, 4, 4);
+        class.fit(&*algorithm);
+        let fleet = Fleet::new(class, 0, vec![Role::Rover; ROVERS.into()], algorithm).unwrap();
+        // From no rover with an input to all, and from one value to as many as there are rovers.
+        let lens = (0..40).map(|seed: u64| {
+            let mut ids = Vec::from_iter(0..ROVERS);
+            ids[..ROVERS as usize / (1 + seed as usize % 4)]
+                .sort_by_key(|&id| mix(seed, id.into()));
+            let (excluded, members) = ids.split_at_mut(excluded);
+            excluded.sort_unstable();
+            members.sort_unstable();
+            let input = |&id: &StationId| {
+                let draw = mix(!seed, id.into());
+                let value = |it: &Field| match draw % 4 < seed % 5 {
+                    true => (draw >> 32 >> (seed / 5 * 4)) as u32 % it.max(),
+                    false => Field::UNSET * u32::from(it.optional),
+                };
+                Vec::from_iter(fleet.fields().iter().map(value))
+            };
+            let inputs = Vec::from_iter(members.iter().map(input));
+            let members =
+                (members.iter().zip(&inputs)).map(|(&station, input)| Member { station, input });
+            let result = fleet.algorithm().evaluate(&Vec::from_iter(members));
+            let (decision, mut batch) = (
+                Decision {
+                    excluded: excluded.into(),
+                    result,
+                },
+                Batch::default(),
+            );
+            batch.add(&fleet, 7, &decision, 0);
+            let plain = super::decision::PackedDecision::of(&decision).unwrap();
+            assert_eq!(Vec::from_iter(batch.decisions(&fleet)), [(7, decision)]);
+            (
+                batch.bytes.len(),
+                postcard::to_allocvec(&plain).unwrap().len(),
+            )
+        });
+        let (padded, plain): (BTreeSet<_>, BTreeSet<_>) = lens.unzip();
+        assert_eq!(padded.len(), 1, "{name}, {excluded} excluded: {padded:?}");
+        assert!(plain.len() > 1, "the control: with no padding they differ");
+    }
 }

@@ -20,6 +20,13 @@ pub struct Decision {
 }
 
 impl Decision {
+    /// None unless it is one for a roster of `stations`.
+    pub(super) fn checked(self, stations: usize) -> Option<Decision> {
+        let is_roster = self.excluded.is_sorted_by(|a, b| a < b)
+            && (self.excluded.last()).is_none_or(|&id| usize::from(id) < stations);
+        (is_roster && self.is_storable()).then_some(self)
+    }
+
     /// Whether it can be read back from the deepest place that holds one, which is among the
     /// learned results in a page of reports. JSON's parser limits nesting.
     pub(crate) fn is_storable(&self) -> bool {
@@ -39,7 +46,7 @@ pub(crate) struct PackedDecision {
 
 /// Ascending ids, in the shorter of two forms.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Ids {
+enum Ids {
     /// From each to the next, which mostly takes one byte.
     Steps(Vec<StationId>),
     /// The bytes of a [`StationSet`].
@@ -47,7 +54,7 @@ pub(super) enum Ids {
 }
 
 impl Ids {
-    pub fn of(ids: &[StationId]) -> Self {
+    fn of(ids: &[StationId]) -> Self {
         let words = ids.last().map_or(0, |&id| usize::from(id) / 64 + 1);
         if ids.len() <= 8 * words {
             let step = |last: &mut StationId, &id| Some(id - core::mem::replace(last, id));
@@ -57,14 +64,6 @@ impl Ids {
         ids.iter().for_each(|&id| set.insert(id));
         let word = |word| core::array::from_fn(|byte| set.byte(8 * word + byte));
         Ids::Bits((0..words).map(word).collect())
-    }
-
-    /// The decision that excludes them. None unless it is one for a roster of `stations`.
-    pub fn decision(self, result: Value, stations: usize) -> Option<Decision> {
-        let excluded = self.list();
-        let is_roster = excluded.is_sorted_by(|a, b| a < b)
-            && excluded.last().is_none_or(|&id| usize::from(id) < stations);
-        Some(Decision { excluded, result }).filter(|it| is_roster && it.is_storable())
     }
 
     fn list(self) -> Vec<StationId> {
@@ -97,7 +96,11 @@ impl PackedDecision {
 
     /// None unless this is a decision for a roster of `stations`.
     pub fn unpack(self, stations: usize) -> Option<Decision> {
-        (self.excluded).decision(serde_json::from_slice(&self.json).ok()?, stations)
+        let (excluded, result) = (
+            self.excluded.list(),
+            serde_json::from_slice(&self.json).ok()?,
+        );
+        Decision { excluded, result }.checked(stations)
     }
 }
 

@@ -66,6 +66,25 @@ impl Holders {
 }
 
 impl Dispatch {
+    /// The same with `id` for each station that it names, and for each count of stations.
+    pub(super) fn with_only(&self, id: StationId) -> Dispatch {
+        let mut copy = self.clone();
+        (copy.from, copy.to) = (
+            if self.from == FORGOTTEN {
+                FORGOTTEN
+            } else {
+                id
+            },
+            Some(id),
+        );
+        if let Stage::Arrived { unconfirmed } | Stage::ArrivedLate { unconfirmed, .. } =
+            &mut copy.stage
+        {
+            *unconfirmed = id;
+        }
+        copy
+    }
+
     /// Once it has arrived: how many of its addressees did not say so.
     pub fn unconfirmed(&self) -> Option<u16> {
         match self.stage {

@@ -131,6 +131,18 @@ impl Item<'_> {
 }
 
 impl Bundle {
+    /// The same with `id` for each station that it names, and for an addressee where it has none.
+    pub(super) fn with_only(&self, id: StationId) -> Bundle {
+        let mut copy = self.clone();
+        copy.letters.iter_mut().for_each(|it| it.to = Some(id));
+        for note in &mut copy.notes {
+            if let Note::Receipt(receipt) = note {
+                receipt.from = id;
+            }
+        }
+        copy
+    }
+
     /// Those of `waiting` that have waited longest, as far as they fit in the fleet's room. Each
     /// comes after the run from which it has waited.
     pub fn fill<'a>(fleet: &Fleet, waiting: impl Iterator<Item = (Run, Item<'a>)>) -> Option<Self> {

@@ -75,9 +75,9 @@ impl RowCipher {
         bundle: Option<&Bundle>,
     ) -> (Vec<u8>, Option<(u32, Vec<u8>)>) {
         let bundle = bundle.zip(bid_field(&self.fleet)).map(|(it, field)| {
-            let bytes = self.seal(Kind::Bundle, &(run, id, it), |len| {
-                len.next_multiple_of(BUNDLE_STEP)
-            });
+            let widest = self.widest_id();
+            let padded = len_of(&(run, widest, it.with_only(widest))).next_multiple_of(BUNDLE_STEP);
+            let bytes = self.seal(Kind::Bundle, &(run, id, it), padded);
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
@@ -113,12 +113,12 @@ impl RowCipher {
             names.iter().map(state).collect(),
             snapshot.dispatches.clone(),
         );
-        let receipts = postcard::to_allocvec(&state.1).expect("plain data").len();
+        let receipts = (snapshot.dispatches.iter()).map(|it| it.with_only(self.widest_id()));
+        let receipts = len_of(&Vec::from_iter(receipts));
         let receipts =
             usize::from(class.order_bytes > 0) * receipts.next_multiple_of(RECEIPTS_STEP);
-        self.seal(Kind::State, &(snapshot.run(), state), |_| {
-            STATE_HEAD_LEN + class.state_bytes + receipts
-        })
+        let padded = STATE_HEAD_LEN + class.state_bytes + receipts;
+        self.seal(Kind::State, &(snapshot.run(), state), padded)
     }
 
     /// None if the proposal lacks its state, unless the rover's `own` snapshot is its base.
@@ -201,9 +201,9 @@ impl RowCipher {
         Some((proposal, standings))
     }
 
-    /// Results for rovers that missed them.
+    /// Results for rovers that missed them. The batch has padded each.
     pub fn seal_results(&self, batch: &Batch) -> Vec<u8> {
-        self.seal(Kind::Results, batch, |len| len)
+        self.seal(Kind::Results, batch, 0)
     }
 
     pub fn open_results(&self, bytes: &[u8]) -> Option<Batch> {
@@ -231,9 +231,14 @@ impl RowCipher {
         core::array::from_fn(|field| self.widths.get(field).map_or(0, &mut take))
     }
 
-    fn seal(&self, kind: Kind, value: &impl Serialize, padded: impl Fn(usize) -> usize) -> Vec<u8> {
+    /// A low id takes fewer bytes than a high one. Relays see every length, so each is worked out with this id for all.
+    fn widest_id(&self) -> StationId {
+        self.fleet.class().stations as StationId
+    }
+
+    fn seal(&self, kind: Kind, value: &impl Serialize, padded: usize) -> Vec<u8> {
         let mut bytes = postcard::to_allocvec(value).expect("plain data");
-        bytes.resize(bytes.len().max(padded(bytes.len())), 0);
+        bytes.resize(bytes.len().max(padded), 0);
         self.key.seal(kind as u64, bytes)
     }
 
@@ -245,6 +250,10 @@ impl RowCipher {
     fn shared<T: Clone + Send + Sync + 'static>(&self, bytes: &[u8], read: impl Fn() -> T) -> T {
         self.fleet.shared(&[&self.key.id(), bytes].concat(), read)
     }
+}
+
+fn len_of(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("plain data")
 }
 
 type Tweak = [u8; 7];

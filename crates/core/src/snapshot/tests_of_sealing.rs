@@ -210,6 +210,91 @@ fn no_length_depends_on_a_tally_a_coordinator_or_an_order() {
     assert_eq!(first.1, second.1);
 }
 
+/// Padding to a step hides nothing where the true length is about to cross one, so every length is tried.
+#[test]
+fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
+    use alloc::collections::BTreeSet;
+
+    use super::dispatches::Stage;
+    use super::orders::{Note, Receipt};
+
+    let table = Table::new(300, &["census", "orders"], 0);
+    let (entry, run) = (table.entry(0).0, 9);
+    let mut would_differ = [false; 2];
+    for size in 1..64 {
+        let lens = [
+            (3, None),
+            (3, Some(5)),
+            (3, Some(290)),
+            (299, Some(5)),
+            (299, Some(290)),
+        ]
+        .map(|(from, to)| {
+            let (id, content, text) = (OrderId::of_key(""), [0; 8], "x".repeat(size));
+            let letter = Letter {
+                id,
+                given: Default::default(),
+                last_run: None,
+                to,
+                text,
+            };
+            let receipt = Note::Receipt(Receipt {
+                from,
+                content,
+                run,
+                is_for_all: false,
+            });
+            let bundle = Bundle {
+                letters: vec![letter],
+                notes: vec![receipt],
+                since: run,
+            };
+            let (_, sealed) = table
+                .row_cipher
+                .seal_entry(from, run, &entry, Some(&bundle));
+            let (stage, mut snapshot) =
+                (Stage::Arrived { unconfirmed: from }, table.snapshot.clone());
+            snapshot.dispatches = vec![
+                Dispatch {
+                    from,
+                    to,
+                    content,
+                    run,
+                    stage
+                };
+                size
+            ];
+            let sealed = [
+                sealed.unwrap().1.len(),
+                table.row_cipher.seal_state(&snapshot).len(),
+            ];
+            let plain = [
+                postcard::to_allocvec(&(run, from, bundle))
+                    .unwrap()
+                    .len()
+                    .div_ceil(32),
+                postcard::to_allocvec(&snapshot.dispatches)
+                    .unwrap()
+                    .len()
+                    .div_ceil(128),
+            ];
+            (sealed, plain)
+        });
+        assert_eq!(
+            BTreeSet::from_iter(lens.map(|(sealed, _)| sealed)).len(),
+            1,
+            "{size}: {lens:?}"
+        );
+        for (kind, differs) in would_differ.iter_mut().enumerate() {
+            *differs |= BTreeSet::from_iter(lens.map(|(_, plain)| plain[kind])).len() > 1;
+        }
+    }
+    assert_eq!(
+        would_differ, [true; 2],
+        "the control: steps alone show the ids"
+    );
+}
+
 #[test]
 fn without_its_state_a_proposal_opens_only_for_a_holder_of_its_base() {
     let mut table = Table::new(40, &["census"], 0);

@@ -407,5 +407,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "5a8f5a3075251ba6");
+    assert_eq!(&frames.finalize().to_hex()[..16], "88920cb989863c60");
 }
