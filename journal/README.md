@@ -36,6 +36,7 @@ Older entries use older words, which the first of these lists.
 
 | Entry | Decides | State |
 |---|---|---|
+| [A broker only carries](a-broker-only-carries.md) | The gateway checks its keys against the station's log, and keeps none at the broker | Stands |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |

@@ -27,3 +27,11 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_copied_folder_offers_only_…`, `a_withdrawn_order_does_not_come_back_with_a_backup`, `a_store_from_the_wrong_time_…` | They expect `withdrawn` for `unknown`. In the first a run commits the withdrawal | No inbox may have the order, as before. `a_moved_folder_offers_…` also wants an open one delivered |
 | `every_kind_of_answer_fits_the_description` | It asks after its order two runs sooner, since a learned order is now delivered | It sees the same answers |
 | The live page's test, and the crew's page's tests of absences and aborts | They match the new words | The live page's also compares the three counts of relays. The crew's page is tried with five kinds of trouble for one |
+| `test_a_queue_that_overflowed_…`, `…_that_lost_its_oldest_…`, `test_a_broker_that_went_back_…`, `test_known_issue_a_list_that_denies_…` | [The probes are gone](a-broker-only-carries.md). `test_numbers_show_what_a_broker_has_lost` plays the four losses with a sender's numbers | It also mends each loss and checks the sum. **With no numbers they raise no alarm now,** but for a queue of the usual length |
+| `test_a_session_that_had_no_probes_…`, `test_a_gateway_does_without_its_probes`, `test_known_issue_a_burst_…`, two unit tests of `keys.rs` | Removed with the probes and the pages. The burst's loss is the broker's | `…_without_its_date_…`, `test_a_burst_beyond_the_queue_…` and `test_a_bare_key_counts_once_…` |
+| `test_a_backup_sends_nothing_until_…`, `test_a_refusal_outlasts_the_state` | The broker keeps no refusal. A backup's correction ends `unconfirmed` | The sum is asserted as before. **A sender that repeats a refused correction at an empty state now has it judged afresh,** as at a station |
+| Six tests of a lost gateway state in `test_gateway_state.py` | Their repeats carry the sender's date, which the broker's keys stood in for | The same fates and sums. `test_a_bare_key_counts_once_…` has the repeats with no date |
+| `test_a_message_counts_once_…` | An input that was retained before the first gateway is refused, and sent again | The same sums |
+| `test_what_a_reloaded_access_list_…`, `test_an_idle_gateway_…` | A denied read shows at the next run, not within 3 s. An idle gateway must publish nothing at all | The first is later, the second stricter |
+| `test_python_hears_an_answer_that_has_no_room_…` | The broker's limit is 60 bytes more, for the message's `fleet` | The answer still has no room for its request |
+| `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |

@@ -1,6 +1,6 @@
 """A client of the station on this machine. It needs only the standard library.
 
-    fate = Station("fleet/station-3").add(5, key="sample-17")
+    fate = Station("fleet/station-3").total(125)
 
 Each call goes on through restarts of the station and lost disks, until there is a last word.
 """
@@ -30,13 +30,17 @@ _NOTE_ERRORS = (OSError, RuntimeError)
 
 
 class Refused(Exception):
-    """The station or the gateway said no. `error` names the cause, such as `overflow`."""
+    """The station or the gateway said no. `error` names the cause, such as `overflow`.
+
+    `problem` is its whole answer.
+    """
 
     def __init__(self, problem: Json) -> None:
         super().__init__(problem["message"])
         self.error: str = problem["error"]
         self.retry: bool = problem.get("retry", False)
         self.receipt: str | None = problem.get("receipt")
+        self.problem = problem
 
 
 class Unconfirmed(Exception):
@@ -49,6 +53,13 @@ class Unconfirmed(Exception):
 
 class Sender(ABC):
     """What a station and a gateway both take. A call that is repeated with its key counts once."""
+
+    def total(self, total: int, *, season: int = 0, field: str = "tally") -> Json:
+        """Raises a tally to all that its only writer has counted in a season. Returns once a `run` has that.
+
+        It is always safe to repeat, from any process. Keep `season` with the count.
+        """
+        return self._confirm("total", {"field": field, "total": total, "season": season})
 
     def add(self, amount: int, *, key: str, field: str = "tally") -> Json:
         """Adds to a tally, or corrects it. Returns once a `run` has counted that."""
@@ -65,7 +76,7 @@ class Sender(ABC):
         return self._confirm("order", {"text": text, "to": to, "last_run": last_run, "key": key})
 
     def _confirm(self, kind: str, body: Json) -> Json:
-        if not isinstance(body["key"], str):
+        if kind != "total" and not isinstance(body["key"], str):
             raise TypeError("without a key, which is a text, what is sent again could count twice")
         answer = self._deliver(kind, body)
         if answer["fate"] not in ("counted", "delivered"):
@@ -142,6 +153,8 @@ class Station(Sender):
         self._calls: dict[str, _Call] = {}
 
     def _deliver(self, kind: str, body: Json) -> Json:
+        if kind == "total":
+            return _persist(partial(self._total, body), time.monotonic() + self.timeout)
         call = self._calls.setdefault(json.dumps(body), _Call(body))
 
         def step() -> Json | None:
@@ -149,6 +162,10 @@ class Station(Sender):
                 return self._order(call.body) if kind == "order" else self._input(call)
 
         return _persist(step, time.monotonic() + self.timeout)
+
+    def _total(self, body: Json) -> Json | None:
+        report = self.call("/v1/total?wait=1", body)
+        return report if report["fate"] == "counted" else None
 
     def _input(self, call: _Call) -> Json | None:
         body, query = call.body, call.query
@@ -268,23 +285,25 @@ class Station(Sender):
             lines = note(body["key"], "order/").read()
             if noted := next((it for it in lines if it["text"] == text), {}):
                 body.setdefault("given", noted["given"])
+                body.setdefault("place", noted.get("place"))
             if line := noted or next((it for it in lines if it["text"] is None), {}):
                 withdrawals = note(line["id"], "withdrawn/").read()
                 is_withdrawn = any(it is True or it == text for it in withdrawals)
         if is_withdrawn and self.call(f"/v1/orders/{line['id']}")["status"] == "no-record":
-            if noted:
-                return {"id": noted["id"], "given": noted["given"], "fate": "withdrawn"}
-            message = "an order with this key was withdrawn, and its text is not known"
-            raise Refused(
-                {"error": "key-reused", "message": f"{message}: give a new order a new key"}
-            )
+            if not noted:
+                message = "an order with this key was withdrawn, and its text is not known"
+                raise Refused(
+                    {"error": "key-reused", "message": f"{message}: give a new order a new key"}
+                )
+            body["withdrawn"] = True
         report = self.call("/v1/orders", body)
         if "given" in report:
             body.setdefault("given", report["given"])
+            body.setdefault("place", report.get("place"))
             if not noted:
                 with suppress(*_NOTE_ERRORS):
-                    line = {"id": report["id"], "given": report["given"], "text": text}
-                    note(body["key"], "order/").append(line)
+                    line = {it: report.get(it) for it in ("id", "given", "place")}
+                    note(body["key"], "order/").append(line | {"text": text})
         try:
             report = self.call(f"/v1/orders/{report['id']}?wait=1")
         except Refused as refusal:
@@ -293,7 +312,12 @@ class Station(Sender):
             # It may have arrived, and this station will never hear.
             return {"fate": report.pop("status"), **report}
         report["fate"] = report.pop("status")
-        return None if report["fate"] in ("waiting", "carried", "no-record") else report
+        if report["fate"] in ("withdrawing", "withdrawn") and not is_withdrawn:
+            body["withdrawn"] = True
+            with suppress(*_NOTE_ERRORS):
+                note(report["id"], "withdrawn/").append(text)
+        is_open = report["fate"] in ("waiting", "carried", "withdrawing", "no-record")
+        return None if is_open else report
 
 
 def _needs_date(body: Json) -> bool:
@@ -313,7 +337,7 @@ def _persist(attempt: Callable[[], Json | None], end: float) -> Json:
                 raise
             cause = error
         if time.monotonic() > end:
-            raise TimeoutError("there is no last word yet: call again with the same key") from cause
+            raise TimeoutError("there is no last word yet: call again as before") from cause
         time.sleep(0.1)
 
 

@@ -3,7 +3,7 @@
 broker = paho.mqtt.client.Client(CallbackAPIVersion.VERSION2)
 broker.connect_async("localhost")
 broker.loop_start()
-fate = Gateway(broker, station=3).add(5, key="sample-17")
+fate = Gateway(broker, station=3).total(125)
 """
 
 import json
@@ -14,7 +14,7 @@ import warnings
 import zlib
 from contextlib import suppress
 from queue import Empty, SimpleQueue
-from typing import Any, ClassVar
+from typing import Any, ClassVar, NamedTuple
 from weakref import WeakKeyDictionary
 
 from paho.mqtt.client import Client, MQTTMessage
@@ -24,18 +24,20 @@ from .notes import Note, first_sending
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
-# How long it waits for a date where it has never heard one. A gateway before 0.13.0 gives none.
+# How long it waits for a date where it has never heard one, as under a strict access list.
 DATE_SECONDS = 1.0
-# A correction that has waited for the broker gives the gateway so many attempts to come back too.
-GRACE_ATTEMPTS = 2
-_RESEND = ("unanswered", "epoch", "date")
+# What a sending that follows one with no date must say.
+_AT_ANY_TIME: Json = {"unanswered": 0, "epoch": 0, "gateway": None}
+_RESEND = ("unanswered", "epoch", "date", "after", "gateway")
+_CARRIED = (*_RESEND, "fleet", "given", "place", "withdrawn")
+_MENDED_BY_A_REPEAT = ("undated", "unconfirmed")
 
 
 class Gateway(Sender):
     """The gateway beside `station`. Threads may share it.
 
-    It notes each key in the folder `state`, as `Station` does. It takes the station's `fate`,
-    `online` and `keys/date`, which then reach the broker's other callbacks but not `on_message`.
+    It notes each key in the folder `state`, as `Station` does. It takes the station's `fate`
+    and `keys/date`, which then reach the broker's other callbacks but not `on_message`.
     """
 
     # A broker client keeps one callback for each topic, so that one answers for every instance.
@@ -53,7 +55,7 @@ class Gateway(Sender):
     ) -> None:
         self.timeout, self.station, self.state = timeout, station, state
         self.broker, self.topic = broker, f"{prefix}/station/{station}"
-        for name in ("fate", "online", "keys/date"):
+        for name in ("fate", "keys/date"):
             # With the wildcard, it replaces no callback of the program's own.
             broker.message_callback_add(f"{prefix}/+/{station}/{name}", self._hear)
 
@@ -62,11 +64,10 @@ class Gateway(Sender):
         with suppress(ValueError, LookupError, TypeError):
             news = json.loads(message.payload)
             if message.topic.endswith("/keys/date"):
-                seen = {"fleet": news["fleet"], "run": news["resend"]["unanswered"]}
-                self._dates.setdefault(self.broker, {})[message.topic] = seen
+                self._dates.setdefault(self.broker, {})[message.topic] = _seen(news)
             for call in list(self._calls):
                 if call.to.broker is self.broker:
-                    call.hear(message.topic.removeprefix(f"{call.to.topic}/"), news)
+                    call.hear(message.topic.removeprefix(f"{call.to.topic}/"), news, message.retain)
 
     def _deliver(self, kind: str, body: Json) -> Json:
         # The gateway could not read such a message's key, so no answer would name it.
@@ -82,135 +83,104 @@ class Gateway(Sender):
                     return answer
         finally:
             self._calls.remove(call)
-            call.wait_from_last_seen()
-        why = "there is no last word yet" if call.is_sent else "no gateway is online with a date"
-        raise TimeoutError(f"{why}: call again with the same key")
+        why = (
+            "there is no last word yet"
+            if call.is_sent
+            else f"no date has come at {self.topic}/keys/date"
+        )
+        raise TimeoutError(f"{why}: call again as before")
 
 
 class _Call:
-    """One input or order on its way. Every sending after the first carries what that one knew."""
+    """One input or order on its way. Every sending after the first carries what that one knew.
+
+    It is sent only to a gateway that has just published a date, since a retained one can be old.
+    """
 
     def __init__(self, to: Gateway, kind: str, body: Json) -> None:
         self.to, self.kind, self.body = to, kind, body
-        self.is_sent, self.is_online = False, True
+        self.is_sent = False
+        self._topic = f"{to.topic}/{'order' if kind == 'order' else 'input'}"
         self._news: SimpleQueue[tuple[str, Any]] = SimpleQueue()
         # By fleet, what a repeat carries.
         self._first: dict[str, Json] = {}
         self._fleet = ""
         # How many lines its key had with its own, if no earlier one stood.
         self._lines: int | None = None
-        self._began = time.monotonic(), time.time()
-        self._last_seen = to._dates.get(to.broker, {}).get(f"{to.topic}/keys/date")
-        # If it is a correction that could not be sent at once: no earlier run was the next then.
-        self._waited_from: int | None = None
-        # The attempts in which such a correction has found the broker, and no date.
-        self._blind_attempts = 0
+        self._has_heard_a_date = bool(self._read("", "seen/"))
+        self._wait = _Wait(self) if body.get("add", 0) < 0 else None
 
-    def hear(self, name: str, news: Any) -> None:
+    def hear(self, name: str, news: Any, is_retained: bool) -> None:
         """Runs on paho's thread."""
-        if name == "online":
-            self._news.put((name, news is not False))
-        elif name == "keys/date":
-            resend = {it: news["resend"][it] for it in _RESEND}
-            ages = {int(run): float(age) for run, age in news.get("ages", [])}
-            self._news.put((name, (str(news["fleet"]), resend, ages)))
+        if name == "keys/date":
+            resend = {it: news["resend"][it] for it in _RESEND if it in news["resend"]}
+            ages = [(str(date), float(age)) for date, age in news.get("dates", [])]
+            date = _Date(_seen(news), resend, ages, news.get("needs_dates") is True)
+            self._news.put(("old date" if is_retained else "date", date))
         elif name == "fate":
             # The answer to another request with this key says nothing of this one.
             # One that was too long for the broker has only the key.
             quoted = news["request"] or self.body | {"key": news["key"]}
-            quoted = {name: quoted[name] for name in quoted if name not in (*_RESEND, "given")}
+            quoted = {name: quoted[name] for name in quoted if name not in _CARRIED}
             if (self.kind, self.body) == (news["kind"], dict.fromkeys(self.body) | quoted):
                 self._news.put((name, news))
 
     def attempt(self, end: float) -> Json | None:
-        """Sends it once at most, and listens until `end` for its last word."""
+        """Sends it once, unless the gateway asks for more, and listens until `end` for its last word."""
         broker, began = self.to.broker, time.monotonic()
         # A broker that restarts can forget the subscription, the message or its answer.
         if is_due := broker.is_connected():
-            for name, qos in ("fate", 1), ("online", 0), ("keys/date", 0):
+            for name, qos in ("fate", 1), ("keys/date", 0):
                 broker.subscribe(f"{self.to.topic}/{name}", qos)
+            broker.publish(self._topic, _encode({"ask": "date"}))
         else:
             end = min(end, began + 0.1)
-        undated_at = began + min(DATE_SECONDS, (end - began) / 2)
+        undated_at, was_asked = began + min(DATE_SECONDS, (end - began) / 2), False
         while (left := end - time.monotonic()) > 0:
             try:
                 name, news = self._news.get(timeout=min(left, 0.1))
             except Empty:
-                if is_due and not self._fleet and time.monotonic() > undated_at:
+                if is_due and not self._has_heard_a_date and time.monotonic() > undated_at:
                     undated_at = math.inf
-                    if not self._read("", "seen/"):
-                        self._publish_with_no_date()
+                    self._publish_with_no_date()
                 continue
-            if name == "online":
-                is_due |= news and not self.is_online
-                self.is_online = news
-            elif name == "keys/date" and is_due:
-                self._see(*news)
-                if self.kind == "order" and (withdrawal := self._withdrawal()):
-                    return withdrawal
-                if self.is_online:
-                    self._publish(self._carried(news[1]))
-                    is_due = False
-            elif name == "fate":
-                if self.kind == "order":
-                    self._note_order(news)
-                elif self._lines and (news.get("fate"), news.get("error")) == (
-                    "refused",
-                    "shut-out",
-                ):
-                    with suppress(*_NOTE_ERRORS):
-                        self._note(self._fleet).append(None, only_after=self._lines)
+            if name != "fate":
+                self._see(news)
+                if name == "date" and (is_due or self._fleet != news.seen["fleet"]):
+                    self._fleet, is_due = news.seen["fleet"], False
+                    self._publish(self._carried(news))
+            elif news.get("error") == "other-fleet":
+                pass
+            elif news.get("error") in _MENDED_BY_A_REPEAT and self._fleet and not was_asked:
+                was_asked = True
+                self._publish(self._first.get(self._fleet, {}))
+            else:
+                self._note_answer(news)
                 if news.get("final"):
-                    if not self._fleet:
-                        warnings.warn(
-                            f"cannot note keys until it can read {self.to.topic}/keys/date"
-                        )
                     return dict(news)
         return None
 
     def _publish(self, first: Json) -> None:
-        self.to.broker.publish(f"{self.to.topic}/{self.kind}", _encode(self.body | first))
+        fleet = {"fleet": self._fleet} if self._fleet else {}
+        self.to.broker.publish(self._topic, _encode(self.body | first | fleet))
         self.is_sent = True
 
     def _publish_with_no_date(self) -> None:
-        if self.body.get("add", 0) < 0 and not self.is_sent and self._waited() > RESEND_SECONDS:
-            self._blind_attempts += 1
-        if not self._blind_attempts:
-            self._publish({})
-        elif self._blind_attempts > GRACE_ATTEMPTS:
-            # Any number of seasons may have begun while it waited.
-            self._publish({"date": "0"})
-
-    def _waited(self) -> float:
-        # The first clock stands still while the machine sleeps, and the second can be set back.
-        return max(time.monotonic() - self._began[0], time.time() - self._began[1])
-
-    def _see(self, fleet: str, resend: Json, ages: dict[int, float]) -> None:
-        if (waited := self._waited()) > RESEND_SECONDS:
-            runs = [run for run, age in ages.items() if age >= waited]
-            self.wait_from_last_seen({"fleet": fleet, "run": max(runs)} if runs else None)
-        self._fleet, seen = fleet, {"fleet": fleet, "run": resend["unanswered"]}
-        with suppress(*_NOTE_ERRORS):
-            if self._read("", "seen/")[-1:] != [seen]:
-                self._note("", "seen/").append(seen)
-        if not self.is_online:
-            self._wait_from(**seen)
-
-    def wait_from_last_seen(self, proven: Json | None = None) -> None:
-        """The gateway may have `proven` that a later date had come before this call began."""
-        if not self._fleet:
-            noted = [{"fleet": "", "run": 0}, *self._read("", "seen/")][-1]
-            seen = self._last_seen or noted
-            if proven and (proven["fleet"] != seen["fleet"] or proven["run"] > seen["run"]):
-                seen = proven
-            self._wait_from(**seen)
-
-    def _wait_from(self, fleet: str, run: int) -> None:
-        """A correction that has to wait is of the season that was last seen."""
-        if self.body.get("add", 0) < 0 and self._waited_from is None and not self._first:
-            self._waited_from = run
+        """A correction is never sent so, since nothing would keep it in its season."""
+        if self._wait:
+            return
+        if not self.is_sent and self.kind == "input":
             with suppress(*_NOTE_ERRORS):
-                self._note(fleet, "wait/").append(run, only_after=0)
+                self._note("").append(_AT_ANY_TIME, only_after=0)
+        self._publish({})
+
+    def _see(self, date: "_Date") -> None:
+        self._has_heard_a_date = True
+        if self._wait:
+            self._wait.see(date)
+        with suppress(*_NOTE_ERRORS):
+            if self._read("", "seen/")[-1:] != [date.seen]:
+                self._note("", "seen/").append(date.seen)
 
     def _note(self, fleet: str, kind: str = "", name: str = "") -> Note:
         """The lines of its key or a `name`, or the dates that were `seen/` at its gateway."""
@@ -219,58 +189,126 @@ class _Call:
             name = f"{to.broker.host}:{to.broker.port}/{to.topic}"
         return Note(to.state, fleet, to.station, name or self.body["key"], kind)
 
-    def _read(self, fleet: str, kind: str = "") -> list[Any]:
+    def _read(self, fleet: str, kind: str = "", name: str = "") -> list[Any]:
         with suppress(*_NOTE_ERRORS):
-            return self._note(fleet, kind).read()
+            return self._note(fleet, kind, name).read()
         return []
 
-    def _carried(self, resend: Json) -> Json:
-        """What this sending must say of the first. If it is the first, it is noted with `resend`."""
+    def _carried(self, date: "_Date") -> Json:
+        """What this sending must say of the first. If it is the first, it is noted with `date`."""
         fleet = self._fleet
+        if self.kind == "total":
+            return {}
+        if self.kind == "order":
+            return self._first.get(fleet, {}) | self._noted_order()
         if fleet in self._first:
             return self._first[fleet]
-        if self.kind == "order":
-            if line := self._order_line():
-                self._first[fleet] = {"given": line["given"]}
-            return self._first.get(fleet, {})
-        if self.body.get("add", 0) < 0:
-            waits = self._read(fleet, "wait/") + self._read("", "wait/")
-            self._waited_from = next(iter(waits), self._waited_from)
-        if self._waited_from is not None:
-            resend = resend | {"date": str(self._waited_from)}
+        dated = {"date": self._wait.date(fleet)} if self._wait else {}
+        undated = _AT_ANY_TIME if self.is_sent or self._read("") else {}
+        resend = date.resend | dated | undated
         try:
             first = first_sending(earlier := self._note(fleet).append(resend))
             self._lines = None if first else len(earlier) + 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            first = first_sending(self._read(fleet)) or {"unanswered": 0, "epoch": 0}
-        self._first[fleet] = {it: first[it] for it in resend if it in first} or resend
-        return self._first[fleet] if first or self._waited_from is not None else {}
+            first = first_sending(self._read(fleet)) or resend | _AT_ANY_TIME
+        self._first[fleet] = (
+            dated | {it: first[it] for it in _RESEND if it in first} if first else resend
+        )
+        # A date would have a reading lose to one that another thread sends meanwhile.
+        needs_date = date.is_needed and "add" in self.body
+        return self._first[fleet] if first or undated or needs_date else dated
+
+    def _note_answer(self, answer: Json) -> None:
+        if self.kind == "order":
+            self._note_order(answer)
+        elif self._lines and (answer.get("fate"), answer.get("error")) == ("refused", "shut-out"):
+            with suppress(*_NOTE_ERRORS):
+                self._note(self._fleet).append(None, only_after=self._lines)
+        if answer.get("final") and not self._has_heard_a_date and self.kind != "total":
+            warnings.warn(f"cannot note keys until it can read {self.to.topic}/keys/date")
 
     def _note_order(self, answer: Json) -> None:
-        """By its note an order keeps its age, though the log and the gateway are lost."""
-        if self._fleet and self._fleet not in self._first and answer.get("given") is not None:
-            self._first[self._fleet] = {"given": answer["given"]}
-            line = {"id": answer.get("id"), "given": answer["given"], "text": self._text()}
-            with suppress(*_NOTE_ERRORS):
-                self._note(self._fleet, "order/").append(line)
-        if self._fleet and answer.get("fate") == "withdrawn":
-            with suppress(*_NOTE_ERRORS):
+        """By its notes an order keeps its age, or stays withdrawn, though the log and the gateway are lost."""
+        if not self._fleet or answer.get("given") is None:
+            return
+        noted = self._noted_order()
+        first = {it: answer.get(it) for it in ("given", "place")}
+        first = self._first.setdefault(self._fleet, first)
+        if answer.get("fate") in ("withdrawing", "withdrawn"):
+            first["withdrawn"] = True
+        with suppress(*_NOTE_ERRORS):
+            if not noted:
+                line = {"id": answer.get("id"), "given": first["given"], "place": first["place"]}
+                self._note(self._fleet, "order/").append(line | {"text": self._text()})
+            if "withdrawn" in first and "withdrawn" not in noted:
                 self._note(self._fleet, "withdrawn/", str(answer.get("id"))).append(self._text())
-                self._note(self._fleet, "ended/").append(self._text())
 
-    def _order_line(self) -> Json:
-        lines = self._read(self._fleet, "order/")
-        return next((it for it in lines if it["text"] == self._text()), {})
-
-    def _withdrawal(self) -> Json | None:
-        """Only a gateway's last word counts, since an order can arrive after it is withdrawn."""
-        if (line := self._order_line()) and line["text"] in self._read(self._fleet, "ended/"):
-            return {"id": line["id"], "given": line["given"], "fate": "withdrawn"}
-        return None
+    def _noted_order(self) -> Json:
+        for line in self._read(self._fleet, "order/"):
+            if line["text"] == self._text():
+                withdrawals = self._read(self._fleet, "withdrawn/", str(line["id"]))
+                withdrawn = {"withdrawn": True} if self._text() in withdrawals else {}
+                return {"given": line["given"], "place": line.get("place")} | withdrawn
+        return {}
 
     def _text(self) -> int:
         return zlib.crc32(self.body["text"].encode(errors="replace"))
+
+
+class _Date(NamedTuple):
+    """What came at `keys/date`."""
+
+    seen: Json
+    resend: Json
+    ages: list[tuple[str, float]]
+    is_needed: bool
+
+
+def _seen(news: Json) -> Json:
+    resend = news["resend"]
+    return {"fleet": str(news["fleet"]), "run": int(resend["unanswered"]), "date": resend["date"]}
+
+
+class _Wait:
+    """Dates a correction to no later than its first call, so that it stays in the season of that.
+
+    However long the broker, the gateway or the line then took, it goes by dates from before the call.
+    """
+
+    def __init__(self, call: _Call) -> None:
+        to, self._call = call.to, call
+        last = to._dates.get(to.broker, {}).get(f"{to.topic}/keys/date")
+        began: Json = {
+            "at": time.time(),
+            "seen": last or next(reversed(call._read("", "seen/")), None),
+        }
+        with suppress(*_NOTE_ERRORS):
+            began = next(iter(call._note("", "began/").append(began, only_after=0)), began)
+        self._began_at: float = began["at"]
+        self._called_at = time.monotonic(), time.time()
+        self._earlier: list[Json] = [began["seen"]] if began["seen"] else []
+
+    def see(self, date: _Date) -> None:
+        # The first clock stands still while the machine sleeps, and the second can be set back.
+        before_call = self._called_at[1] - self._began_at
+        waited = max(time.monotonic() - self._called_at[0], time.time() - self._called_at[1])
+        waited += before_call if before_call >= 0 else math.inf
+        if waited <= RESEND_SECONDS:
+            self._earlier.append(date.seen)
+        for text, age in date.ages:
+            if age >= waited:
+                run = int(text.partition(".")[0])
+                self._earlier.append({"fleet": date.seen["fleet"], "run": run, "date": text})
+
+    def date(self, fleet: str) -> str:
+        """The latest that is known to have come before the call."""
+        # Up to 0.14.0, a wait was noted by its run alone.
+        for run in self._call._read(fleet, "wait/") + self._call._read("", "wait/"):
+            return str(run)
+        known = [it for it in reversed(self._earlier) if it["fleet"] == fleet]
+        latest = max(known, key=lambda it: it["run"], default={"run": 0})
+        return str(latest.get("date", latest["run"]))
 
 
 def _encode(message: Json) -> bytes:

@@ -19,7 +19,7 @@ PROGRAM = os.environ.get("QUIET_MESH", "quiet-mesh")
 # No other process has this loopback address, and Linux hands out no port so low by itself.
 HOST, PORT = socket.inet_ntoa((0x7F800000 | os.getpid()).to_bytes(4, "big")), 11883
 OWN = "station/0"
-FATE = f"{OWN}/fate"
+FATE, DATE = f"{OWN}/fate", f"{OWN}/keys/date"
 T = TypeVar("T")
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -37,13 +37,14 @@ def until(find: Callable[[], T | None]) -> T:
 class Subscriber:
     """Hears all that is under quiet-mesh/."""
 
-    def __init__(self, login: tuple[str, str]) -> None:
+    def __init__(self, login: tuple[str, str] | None, port: int) -> None:
         self.messages: list[MQTTMessage] = []
         self.client = Client(CallbackAPIVersion.VERSION2)
-        self.client.username_pw_set(*login)
+        if login:
+            self.client.username_pw_set(*login)
         self.client.reconnect_delay_set(1, 1)
         self.client.on_message = lambda _client, _data, message: self.messages.append(message)
-        self.client.connect(HOST, PORT)
+        self.client.connect(HOST, port)
         self.client.subscribe("quiet-mesh/#", qos=1)
         self.client.loop_start()
         self.send("hello", "1")
@@ -126,8 +127,10 @@ class Camp:
         self.start("gateway", f"gateway fleet/station-0 --listen {HOST}:0 {options}")
         return self.logged("gateway", r"https?://\S+/")
 
-    def subscribe(self, login: tuple[str, str] = ("crew", "")) -> Subscriber:
-        self.subscribers.append(Subscriber(login))
+    def subscribe(
+        self, login: tuple[str, str] | None = ("crew", ""), port: int = PORT
+    ) -> Subscriber:
+        self.subscribers.append(Subscriber(login, port))
         return self.subscribers[-1]
 
     def play(self, runs: int = 1) -> Any:

@@ -16,9 +16,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
-from paho.mqtt.client import Client
-from paho.mqtt.enums import CallbackAPIVersion
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, until
 from quiet_mesh import Refused
 from quiet_mesh.mqtt import Gateway
 
@@ -39,22 +37,16 @@ def packets(source: socket.socket) -> Iterator[bytes]:
             yield head + stream.read(sum((it & 0x7F) << 7 * at for at, it in enumerate(head[1:])))
 
 
-def refuse_probes(packet: bytes) -> bytes:
-    """The SUBACK with the id 2 answers the first subscription, which is to the probes."""
-    return packet[:-1] + b"\x87" if packet.startswith(b"\x90\x04\x00\x02") else packet
-
-
 def is_needed(packet: bytes) -> bool:
     """Whether the least access list that the manual asks for allows it."""
     is_request = any(f"{OWN}/{it}".encode() in packet for it in ("input", "order"))
-    return not (packet[0] >> 4 == 3 and is_request) and b"$SYS" not in packet
+    return not (packet[0] >> 4 == 3 and is_request) and b"/sent/" not in packet
 
 
 @contextmanager
 def proxy(
     refuses_5: bool = False,
     left_out: range = range(0),
-    refuses_probes: bool = False,
     oldest_dropped: list[int] | None = None,
     hangs_up_at_denials: bool = False,
     hides_ends: bool = False,
@@ -79,7 +71,6 @@ def proxy(
                 broker.sendall(connect)
                 kept = (it for it in packets(broker) if next(numbers) not in left_out)
                 kept = (it for it in kept if not is_dropped(it))
-                kept = (refuse_probes(it) if refuses_probes else it for it in kept)
                 threading.Thread(target=copy, args=[kept, self.request], daemon=True).start()
                 if hides_ends:
                     with suppress(OSError):
@@ -131,28 +122,6 @@ def test_no_input_of_a_burst_is_lost(camp: Camp) -> None:
     assert camp.play()["sum"] == 10_000 and "may be lost" not in camp.get(url)
 
 
-def test_a_queue_that_overflowed_is_an_alarm_whatever_its_length(camp: Camp, mqtt: str) -> None:
-    camp.broker("allow_anonymous true\nmax_queued_messages 50")
-    crew = camp.subscribe()
-    crew.client.unsubscribe("quiet-mesh/#")
-    camp.gateway(mqtt)
-    camp.logged("gateway", "drops no topic")
-    camp.kill("gateway")
-    until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
-    send_at_once(crew, range(40))
-    await_open_requests(camp, url := camp.gateway(mqtt), 40)
-    send_at_once(crew, range(40, 41))
-    await_open_requests(camp, url, 41)
-    assert "may be lost" not in camp.get(url)
-    camp.kill("gateway")
-    until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
-    send_at_once(crew, range(100, 160))
-    for _ in range(2):
-        url = camp.gateway(mqtt)
-        camp.await_page(url, "max_queued_messages")
-        camp.kill("gateway")
-
-
 def overflow_3_1_1(camp: Camp) -> list[int]:
     """Sends a burst of 1,500, waits for the alarm, and returns the keys that were taken."""
     camp.broker()
@@ -177,32 +146,84 @@ def test_a_burst_beyond_the_queue_of_3_1_1_is_an_alarm(camp: Camp) -> None:
     assert overflow_3_1_1(camp)[:1000] == list(range(1000))
 
 
-@known_issue
-def test_known_issue_a_burst_beyond_the_queue_of_3_1_1_is_taken(camp: Camp) -> None:
-    assert overflow_3_1_1(camp) == list(range(1500))
-
-
 def take_in_turn(crew: Subscriber, keys: range) -> None:
-    """After a few, the gateway has judged its backlog."""
     for key in keys:
         send_at_once(crew, range(key, key + 1))
         crew.wait(FATE, key=str(key))
 
 
-@pytest.mark.parametrize("refuses_5", [False, True])
-def test_a_queue_that_lost_its_oldest_is_an_alarm(camp: Camp, refuses_5: bool) -> None:
-    camp.broker()
+def send_numbered(crew: Subscriber, numbers: range) -> None:
+    for seq in numbers:
+        crew.send("input", json.dumps({"add": 1, "key": str(seq), "sender": "lab", "seq": seq}))
+    crew.send("sent/lab", str(numbers[-1]), retain=True)
+
+
+def await_gap(camp: Camp, url: str) -> range:
+    """The first that an alarm names."""
+    found = until(lambda: re.search(r"lab may be lost: (\d+) to (\d+)", camp.get(url)))
+    return range(int(found[1]), int(found[2]) + 1)
+
+
+@pytest.mark.parametrize("lost", ["newest", "oldest", "in a crash", "to the list"])
+def test_numbers_show_what_a_broker_has_lost(camp: Camp, lost: str) -> None:
+    Path("acl").write_text(rules := "user crew\ntopic #\nuser gateway\ntopic #\n")
+    settings = "allow_anonymous true\nacl_file acl\npersistence true\nmax_queued_messages 50"
+    camp.broker(settings)
     crew = camp.subscribe()
-    with proxy(refuses_5, oldest_dropped=(to_drop := list[int]())) as mqtt:
-        camp.gateway(mqtt)
+    with proxy(oldest_dropped=(to_drop := list[int]())) as mqtt:
+        url = camp.gateway(options := f"{mqtt} --mqtt-user gateway")
         camp.logged("gateway", "drops no topic")
+        send_numbered(crew, range(1, 4))
+        crew.wait(FATE, key="3", fate="waiting")
+        until(lambda: "may be lost" not in camp.get(url))
         camp.kill("gateway")
         until(lambda: "false" in crew.texts(f"{OWN}/online"))
-        send_at_once(crew, range(20))
-        to_drop.extend(range(10))
-        url = camp.gateway(mqtt)
-        take_in_turn(crew, range(20, 23))
-        assert "may be lost" in camp.get(url)
+        if lost == "to the list":
+            Path("acl").write_text(f"{rules}topic deny quiet-mesh/{OWN}/input\n")
+            camp.processes["broker"].send_signal(signal.SIGHUP)
+            camp.logged("broker", "Reloading config")
+        camp.processes["broker"].send_signal(signal.SIGUSR1)
+        until(Path("mosquitto.db").exists)
+        send_numbered(crew, range(4, last := 101 if lost == "newest" else 31))
+        if lost == "in a crash":
+            camp.kill("broker")
+            camp.broker(settings)
+            send_numbered(crew := camp.subscribe(), range(last, last := last + 1))
+        to_drop.extend(range(10 * (lost == "oldest")))
+        url = camp.gateway(options)
+        assert await_gap(camp, url).start >= 4
+        assert "gateway_alarms 0" not in camp.get(f"{url}metrics")
+        Path("acl").write_text(rules)
+        camp.processes["broker"].send_signal(signal.SIGHUP)
+        while (gap := re.search(r"lab may be lost: (\d+)", camp.get(url))) is not None:
+            send_numbered(crew, range(seq := int(gap[1]), seq + 1))
+        until(lambda: camp.play()["sum"] >= last - 1)
+        assert camp.play()["sum"] == last - 1
+
+
+def test_a_backlog_as_long_as_the_usual_queue_is_an_alarm(camp: Camp, mqtt: str) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    crew.client.unsubscribe("quiet-mesh/#")
+    camp.gateway(mqtt)
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway", "0")
+    until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
+    send_at_once(crew, range(1100))
+    for _ in range(2):
+        camp.await_page(camp.gateway(mqtt), "max_queued_messages")
+        camp.kill("gateway")
+
+
+def test_a_gateway_does_without_its_date_and_the_senders_numbers(camp: Camp) -> None:
+    denied = "".join(f"topic deny quiet-mesh/{OWN}/{it}\n" for it in ["keys/#", "sent/#"])
+    Path("acl").write_text(f"topic #\n{denied}user crew\ntopic #\n")
+    camp.broker("allow_anonymous true\nacl_file acl")
+    camp.await_page(url := camp.gateway(), "drops topics: .*keys.*date")
+    take_in_turn(crew := camp.subscribe(), range(1))
+    camp.play()
+    crew.wait("result", run=0)
+    assert "may be lost" not in camp.get(url)
 
 
 def test_a_broker_that_ties_ids_to_logins_keeps_the_gateway_s_queue(camp: Camp, mqtt: str) -> None:
@@ -252,50 +273,10 @@ def test_an_idle_gateway_fills_no_subscriber_s_queue(camp: Camp) -> None:
     crew = camp.subscribe()
     camp.gateway()
     camp.logged("gateway", "drops no topic")
-    # It tests its right to read every 3 s.
-    time.sleep(7)
-    assert not crew.texts(f"{OWN}/input") + crew.texts(f"{OWN}/order")
-
-
-@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
-def test_a_broker_that_went_back_to_an_old_queue_is_an_alarm(camp: Camp, end: int) -> None:
-    settings = "allow_anonymous true\npersistence true\nsys_interval 1"
-    camp.broker(settings)
-    crew = camp.subscribe()
-    camp.gateway()
-    camp.logged("gateway", "drops no topic")
-    camp.kill("gateway")
-    until(lambda: "false" in crew.texts(f"{OWN}/online"))
-    camp.processes["broker"].send_signal(signal.SIGUSR1)
-    until(Path("mosquitto.db").exists)
-    crew.send("input", '{"add": 5, "key": "a"}')
-    # An uptime dates a start only to within some seconds.
-    time.sleep(6)
-    camp.processes["broker"].send_signal(end)
-    camp.processes.pop("broker").wait()
-    camp.broker(settings)
-    crew, url = camp.subscribe(), camp.gateway()
-    camp.logged("gateway", "drops no topic")
-    crew.client.subscribe("$SYS/broker/uptime")
-    until(lambda: any(it.topic[0] == "$" and not it.retain for it in crew.messages))
-    crew.send("input", '{"add": 5, "key": "b"}')
-    crew.wait(FATE, key="b")
-    is_lost = not any('"a"' in it for it in crew.texts(FATE))
-    assert ("may be lost" in camp.get(url)) == is_lost == (end == signal.SIGKILL)
-
-
-@known_issue
-def test_known_issue_a_list_that_denies_only_inputs_is_an_alarm(camp: Camp) -> None:
-    Path("acl").write_text(rules := "user crew\ntopic #\nuser gateway\ntopic #\n")
-    camp.broker("allow_anonymous true\nacl_file acl")
-    crew, url = camp.subscribe(), camp.gateway(f"--mqtt {HOST}:{PORT} --mqtt-user gateway")
-    camp.logged("gateway", "drops no topic")
-    Path("acl").write_text(f"{rules}topic deny quiet-mesh/{OWN}/input\n")
-    camp.processes["broker"].send_signal(signal.SIGHUP)
-    camp.logged("broker", "Reloading config")
-    send_at_once(crew, range(1))
-    time.sleep(15)
-    assert "may be lost" in camp.get(url)
+    time.sleep(2)
+    before = len(crew.messages)
+    time.sleep(5)
+    assert len(crew.messages) == before
 
 
 def test_last_year_s_result_gives_way_though_its_clock_was_ahead(camp: Camp) -> None:
@@ -362,7 +343,9 @@ def test_what_a_reloaded_access_list_dropped_is_published_again(camp: Camp, mqtt
     assert "may be lost" not in camp.get(url)
     allow("write")
     camp.processes["broker"].send_signal(signal.SIGHUP)
-    camp.await_page(url, "may be lost: the broker did not let the gateway read")
+    until(lambda: Path("broker.log").read_text().count("Reloading config") == 3)
+    camp.play()
+    camp.await_page(url, "drops topics: .*result")
 
 
 @pytest.mark.parametrize("limit", ["max_packet_size 6200", "message_size_limit 6100"])
@@ -381,7 +364,7 @@ def test_an_answer_that_is_too_long_holds_nothing_up(camp: Camp, mqtt: str, limi
 
 
 def test_python_hears_an_answer_that_has_no_room_for_its_request(camp: Camp) -> None:
-    camp.broker("allow_anonymous true\nmax_packet_size 2100")
+    camp.broker("allow_anonymous true\nmax_packet_size 2160")
     camp.gateway()
     with pytest.raises(Refused, match="room for 512"):
         Gateway(camp.subscribe().client, station=0, timeout=150).order("x" * 2000, key="k")
@@ -421,8 +404,7 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     camp.gateway()
     crew.send("input", '{"add": 7, "key": "b"}')
     crew.wait(FATE, key="b", fate="waiting")
-    pages = [json.loads(it.payload) for it in crew.messages if re.search(r"/keys/\d", it.topic)]
-    assert {run for page in pages for run in page.values()} == {0}
+    assert json.loads(crew.texts(f"{OWN}/keys/date")[-1])["resend"]["unanswered"] == 0
     assert camp.play()["sum"] == 7
 
 
@@ -458,8 +440,9 @@ def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) ->
     camp.logged("gateway", "drops no topic")
     camp.kill("gateway")
     # What the gateway of a spare retains, from another machine.
-    fleet = json.loads(camp.run("status fleet/station-0 --json"))["fleet"]
-    crew.send("probe", json.dumps({"gateway": "spare", "number": 1, "tenure": [fleet, 1]}), True)
+    date = json.loads(crew.texts(DATE)[-1]) | {"tenure": 1}
+    date["resend"]["gateway"] = "spare"
+    crew.send("keys/date", json.dumps(date), True)
     crew.send("input", '{"add": 5, "key": "a"}')
     camp.await_page(camp.gateway(), "left to the hardware")
     assert not crew.texts(FATE)
@@ -471,39 +454,15 @@ def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) ->
     crew.send("input", '{"add": 1, "key": "b"}')
     crew.wait(FATE, key="a")
     crew.wait(FATE, key="b")
-    own = crew.texts(f"{OWN}/probe")[-1]
-    assert json.loads(own)["tenure"] == [fleet, 1]
-    # Its own probe is no spare's, though its station is off.
+    own = crew.wait(DATE, tenure=1, taken=2)
+    # Its own date is no spare's, though its station is off.
     camp.kill("gateway", "0")
-    crew.send("probe", own, retain=True)
+    crew.send("keys/date", json.dumps(own), retain=True)
     camp.gateway()
     camp.logged("gateway", "drops no topic")
     camp.kill("broker")
     camp.broker()
     camp.subscribe().wait("result")
-
-
-def test_a_session_that_had_no_probes_raises_no_alarm(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
-    camp.gateway(f"--state earlier --mqtt {HOST}:{PORT}")
-    camp.logged("gateway", "drops no topic")
-    camp.kill("gateway")
-    # It is left as an earlier release leaves it.
-    name = camp.logged("broker", r"quietmesh[0-9a-f]{14}")
-    old, answers = Client(CallbackAPIVersion.VERSION2, name, clean_session=False), list[object]()
-    old.on_unsubscribe = lambda *answer: answers.append(answer)
-    old.connect(HOST, PORT)
-    old.unsubscribe(f"quiet-mesh/{OWN}/probe")
-    until(lambda: old.loop() == 0 and answers)
-    old.disconnect()
-    crew.send("probe", "", retain=True)
-    crew.send("input", '{"add": 5, "key": "a"}')
-    url = camp.gateway()
-    crew.wait(FATE, key="a")
-    crew.send("input", '{"add": 5, "key": "b"}')
-    crew.wait(FATE, key="b")
-    assert "may be lost" not in camp.get(url)
 
 
 def test_a_list_that_denies_reading_at_a_start_is_an_alarm(camp: Camp) -> None:
@@ -518,14 +477,6 @@ def test_a_list_that_denies_reading_at_a_start_is_an_alarm(camp: Camp) -> None:
     camp.processes["broker"].send_signal(signal.SIGHUP)
     camp.logged("broker", "Reloading config")
     camp.await_page(camp.gateway(), "did not let the gateway read")
-
-
-def test_a_gateway_does_without_its_probes(camp: Camp) -> None:
-    camp.broker()
-    camp.play()
-    with proxy(refuses_probes=True) as mqtt:
-        camp.await_page(camp.gateway(mqtt), "drops topics: .*probe")
-        camp.subscribe().wait("result", run=0)
 
 
 def test_a_limit_on_length_that_is_lifted_is_tried_again(camp: Camp) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +59,28 @@ def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     until(lambda: {it for run in range(9) for it in heard.texts(f"{OWN}/runs/{run}")} >= reports)
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_gateway_is_online_only_while_its_rover_answers(camp: Camp, fault: int) -> None:
+    def await_online(word: str) -> None:
+        until(lambda: heard.texts(f"{OWN}/online")[-1:] == [word])
+        assert camp.subscribe().texts(f"{OWN}/online") == [word]
+
+    camp.broker()
+    heard = camp.subscribe()
+    camp.gateway()
+    await_online("true")
+    camp.processes["0"].send_signal(fault)
+    await_online("false")
+    camp.kill("gateway")
+    heard = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    assert "true" not in heard.texts(f"{OWN}/online")
+    camp.kill("0")
+    camp.stations(0)
+    await_online("true")
+
+
 def test_a_broker_that_comes_back_empty_or_old_gets_every_result(camp: Camp) -> None:
     persistent = "allow_anonymous true\npersistence true"
     camp.gateway()
@@ -89,7 +112,8 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
     crew = camp.subscribe()
     crew.send("input", '{"add": 1, "key": "retained"}', retain=True)
     camp.gateway()
-    camp.logged("gateway", "broker is connected")
+    crew.wait(FATE, key="retained", error="retained", final=False)
+    crew.send("input", '{"add": 1, "key": "retained"}')
     bad = {
         "5": "bad-request",
         " " * 3_000_000: "too-large",
@@ -240,6 +264,40 @@ def test_the_python_client_needs_only_a_key(camp: Camp, way: str) -> None:
         job.result()
     assert camp.play()["sum"] == 5
     assert json.loads(camp.report(camp.last_run))["counted"] == {"tally": 5, "priority": 9}
+
+
+@pytest.mark.parametrize("way", ["socket", "broker"])
+def test_a_total_counts_once_whatever_is_lost_or_repeated(camp: Camp, way: str) -> None:
+    def total(amount: int, season: int = 0) -> int:
+        with ThreadPoolExecutor() as pool:
+            call = pool.submit(sender.total, amount, season=season)
+            until(lambda: camp.play() and call.done())
+        assert call.result()["counted"] >= amount
+        return int(camp.play()["sum"])
+
+    camp.broker()
+    crew = camp.subscribe()
+    camp.gateway()
+    sender: Sender = Station("fleet/station-0", timeout=150)
+    if way == "broker":
+        sender = Gateway(camp.subscribe().client, station=0, timeout=150)
+    assert [total(it) for it in [5, 5, 12, 5]] == [5, 5, 12, 12]
+    camp.kill("gateway")
+    camp.wipe_rover_0()
+    shutil.rmtree("fleet/station-0/gateway")
+    camp.stations(0)
+    camp.gateway()
+    assert [total(it) for it in [12, 20]] == [12, 20]
+    # One of a season to come holds no other up.
+    crew.send("input", '{"total": 3, "season": 1}')
+    crew.send("input", '{"total": 21}')
+    crew.wait(FATE, kind="total", fate="waiting", tally=21)
+    camp.new_season(camp.last_run + 3)
+    until(lambda: camp.play(2)["sum"] == 3)
+    with pytest.raises(Refused) as refusal:
+        total(25)
+    assert (refusal.value.error, refusal.value.problem["season"]) == ("season-closed", 1)
+    assert total(7, season=1) == 7
 
 
 def test_the_page_and_the_metrics_show_the_last_census(camp: Camp) -> None:

@@ -6,7 +6,9 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
+from quiet_mesh import Unconfirmed
+from quiet_mesh.mqtt import Gateway
 
 ROVER = Path("fleet/station-0")
 
@@ -112,10 +114,13 @@ def test_a_queue_that_an_old_image_took_outlasts_a_restart(camp: Camp, crew: Sub
     put_back()
     camp.stations(0)
     until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    crew = camp.subscribe()
     camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    resend = until(lambda: [it for it in crew.messages if DATE in it.topic and not it.retain])[-1]
     # A station that recovers takes no correction, which holds up the rest.
     send(crew, "fix", "queued", add=-1)
-    send(crew, "a", "queued", add=5)
+    send(crew, "a", "queued", add=5, **json.loads(resend.payload)["resend"])
     camp.kill("gateway")
     camp.gateway()
     assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 5
@@ -133,26 +138,76 @@ def refuse_after_a_backup(camp: Camp, crew: Subscriber) -> None:
     camp.kill("gateway")
 
 
-@pytest.mark.parametrize("has_address", [False, True])
-def test_a_backup_sends_nothing_until_it_has_heard_its_broker(
-    camp: Camp, crew: Subscriber, has_address: bool
+@pytest.mark.parametrize("has_broker", [False, True])
+def test_a_backup_does_not_count_what_a_later_state_had_refused(
+    camp: Camp, crew: Subscriber, has_broker: bool
 ) -> None:
     refuse_after_a_backup(camp, crew)
-    url = camp.gateway("--state backup" + f" --mqtt {HOST}:{PORT + 1}" * has_address)
-    until(lambda: camp.play()["sum"] < 1000 or "sends nothing until" in camp.get(url))
-    camp.kill("gateway")
+    if not has_broker:
+        camp.gateway("--state backup")
+        for _ in range(4):
+            time.sleep(0.5)
+            assert camp.play()["sum"] == 1000
+        camp.kill("gateway")
     crew = camp.subscribe()
     camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
-    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
+    assert last_word(camp, crew, "typo") == "unconfirmed" and camp.play()["sum"] == 1000
+
+
+def test_a_correction_that_a_local_input_overtook_counts_if_it_is_repeated(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.kill("0")
+    send(crew, "fix", "queued", add=-400)
+    camp.kill("gateway")
+    camp.stations(0)
+    camp.run(f"submit {ROVER} --add 1000 --key local")
+    camp.play(2)
+    camp.gateway()
+    crew.wait(FATE, key="fix", error="unconfirmed")
+    send(crew, "fix", "waiting", add=-400)
+    assert camp.play()["sum"] == 600
 
 
 @pytest.mark.parametrize("state", ["backup", "empty"])
-def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) -> None:
-    refuse_after_a_backup(camp, crew)
+@pytest.mark.parametrize("log_goes", ["with the state", "later"])
+def test_a_bare_key_counts_once_whenever_the_state_and_the_log_go(
+    camp: Camp, crew: Subscriber, state: str, log_goes: str
+) -> None:
+    camp.kill("gateway")
+    shutil.copytree(ROVER / "gateway", "backup")
+    camp.gateway()
+    send(crew, "a", "waiting", add=5)
+    assert last_word(camp, crew, "a") == "counted"
+    camp.kill("gateway")
+    options = f"--state {state} --mqtt {HOST}:{PORT}"
+    if log_goes == "later":
+        camp.gateway(options)
+        send(crew, "tick", "waiting", add=0)
+        assert last_word(camp, crew, "tick") == "counted"
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.play(3)
+    if log_goes != "later":
+        camp.gateway(options)
     crew = camp.subscribe()
-    camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
-    crew.send("input", '{"add": -400, "key": "typo"}')
-    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
+    send(crew, "a", "unknown", add=5)
+    # A state that has been compared with the log can still vouch for a new key.
+    send(crew, "b", "waiting" if log_goes == "later" else "unknown", add=10)
+    assert camp.play(2)["sum"] == (15 if log_goes == "later" else 5)
+
+
+def test_a_key_of_submit_counts_once_if_it_comes_bare_after_a_lost_log(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.run(f"submit {ROVER} --add 5 --key a")
+    for key in ["tick", "tock"]:
+        send(crew, key, "waiting", add=0)
+        assert last_word(camp, crew, key) == "counted"
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.play(3)
+    send(crew, "a", "unknown", add=5)
 
 
 @pytest.mark.parametrize("body", [{"add": 5}, {"field": "priority", "set": 5}])
@@ -164,12 +219,13 @@ def test_a_lost_state_costs_no_input_that_came_after_the_log_s_gap(
     camp.play(3)
     crew.wait("rows", run=4)
     camp.kill("0")
+    resend = json.loads(crew.texts(DATE)[-1])["resend"]
     send(crew, "a", "queued", "input", **body)
     camp.kill("gateway")
     shutil.rmtree(ROVER / "gateway")
     camp.stations(0)
     camp.gateway()
-    crew.send("input", json.dumps(body | {"key": "a"}))
+    crew.send("input", json.dumps(body | {"key": "a"} | resend))
     assert last_word(camp, crew, "a") == "counted"
 
 
@@ -226,19 +282,23 @@ def test_what_is_lost_with_the_log_is_resent_in_its_order(camp: Camp, crew: Subs
 
 
 def test_a_repeated_key_keeps_its_place_after_a_lost_disk(camp: Camp, crew: Subscriber) -> None:
+    resend = json.loads(crew.texts(DATE)[-1])["resend"]
     send(crew, "older", "waiting", field="priority", set=10)
     send(crew, "north", "waiting", "order", text="Go north", to=2)
+    given = crew.wait(FATE, key="north", fate="waiting")["given"]
     camp.kill("gateway")
     camp.wipe_rover_0()
     shutil.rmtree(ROVER / "gateway")
     camp.stations(0)
     camp.gateway()
     camp.play(2)
-    send(crew, "newer", "waiting", field="priority", set=20)
+    crew.wait(f"{OWN}/runs/3")
+    now = json.loads(crew.texts(DATE)[-1])["resend"]
+    send(crew, "newer", "waiting", field="priority", set=20, **now)
     send(crew, "return", "waiting", "order", text="Return", to=2)
     assert last_word(camp, crew, "newer") == "counted"
-    crew.send("input", '{"field": "priority", "set": 10, "key": "older"}')
-    crew.send("order", '{"text": "Go north", "to": 2, "key": "north"}')
+    crew.send("input", json.dumps({"field": "priority", "set": 10, "key": "older"} | resend))
+    crew.send("order", json.dumps({"text": "Go north", "to": 2, "key": "north", "given": given}))
     assert last_word(camp, crew, "older") == "superseded"
     assert camp.subscribe().wait(f"{OWN}/runs/1")["status"] == "committed"
     assert [last_word(camp, crew, key) for key in ["north", "return"]] == ["delivered"] * 2
@@ -309,6 +369,24 @@ def test_a_correction_goes_with_the_additions_that_cover_it_whatever_the_clock(
     assert last_word(camp, crew, "sample") == "counted" and camp.play()["sum"] == total
 
 
+@pytest.mark.parametrize("ahead", [{"add": -30}, {"field": "priority", "set": 1}])
+def test_a_correction_keeps_its_cover_behind_a_request_that_is_busy(
+    camp: Camp, crew: Subscriber, ahead: dict[str, object]
+) -> None:
+    camp.new_season(6)
+    camp.play(2)
+    camp.kill("0")
+    camp.play(6)
+    send(crew, "sample", "queued", add=50)
+    send(crew, "ahead", "queued", "input", **ahead)
+    send(crew, "fix", "queued", add=-10)
+    camp.stations(0)
+    # Whether the station takes the first before its next commit depends on the epoch that it starts in.
+    time.sleep(2)
+    assert [last_word(camp, crew, key) for key in ["fix", "ahead"]] == ["counted"] * 2
+    assert camp.play()["sum"] == (10 if "add" in ahead else 40)
+
+
 def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp: Camp, crew: Subscriber
 ) -> None:
@@ -317,7 +395,8 @@ def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp.run(f"submit {ROVER} --add 100")
     crew.wait(f"{OWN}/runs/5")
     camp.kill("gateway")
-    crew.send("input", '{"add": -30, "key": "fix"}')
+    date = json.loads(crew.texts(DATE)[-1])["resend"]["date"]
+    crew.send("input", json.dumps({"add": -30, "key": "fix", "date": date}))
     camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
     assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
 
@@ -328,7 +407,8 @@ def test_an_old_season_s_correction_stays_so_after_a_lost_state(
 ) -> None:
     camp.new_season(4)
     camp.kill("gateway")
-    crew.send("input", fix := '{"add": -30, "key": "fix"}')
+    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+    crew.send("input", '{"add": -30, "key": "fix"}')
     camp.play(4)
     camp.run(f"submit {ROVER} --add 100")
     if fate == "queued":
@@ -341,7 +421,7 @@ def test_an_old_season_s_correction_stays_so_after_a_lost_state(
     camp.play(2)
     send(crew := camp.subscribe(), "tick", "waiting", add=0)
     send(crew, "tock", "waiting", add=0)
-    crew.send("input", fix)
+    crew.send("input", json.dumps({"add": -30, "key": "fix"} | resend))
     assert last_word(camp, crew, "fix") == "superseded" and camp.play()["sum"] == 100
 
 
@@ -395,14 +475,15 @@ def test_a_withdrawal_outlasts_the_whole_machine(camp: Camp, crew: Subscriber, s
     shutil.copytree(ROVER / "gateway", "backup")
     camp.run(f"order {ROVER} --withdraw --key north")
     camp.gateway()
-    crew.wait(FATE, fate="withdrawn")
+    given = crew.wait(FATE, fate="withdrawing", final=False)["given"]
+    assert last_word(camp, crew, "north") == "withdrawn"
     camp.kill("gateway")
     camp.wipe_rover_0()
     shutil.rmtree("quiet-mesh")
     camp.stations(0)
     crew = camp.subscribe()
     camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
-    crew.send("order", '{"text": "North", "to": 2, "key": "north"}')
+    crew.send("order", json.dumps({"text": "North", "to": 2, "key": "north", "given": given}))
     assert last_word(camp, crew, "north") == "withdrawn"
 
 
@@ -434,14 +515,18 @@ def test_an_abort_on_a_wrong_clock_is_taken_back(camp: Camp, crew: Subscriber) -
     crew.wait(f"{OWN}/runs/500", status="pending")
 
 
+def unpack(site: Camp, archive: str, last_run: int) -> None:
+    shutil.copy(Path(__file__).with_name(archive), "camp.tar.xz")
+    site.run("-xf camp.tar.xz", "tar")
+    site.last_run = last_run
+    site.start("air", "channel mesh --dir air --hold --clock virtual")
+    site.stations(*range(4))
+
+
 @pytest.mark.parametrize("runs_away", [0, 3])
 def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp, runs_away: int) -> None:
     """Its gateway had +1 counted and +20 waiting, and had queued +300, -10 and an order."""
-    shutil.copy(Path(__file__).with_name("camp-0.10.0.tar.xz"), "camp.tar.xz")
-    site.run("-xf camp.tar.xz", "tar")
-    site.last_run = 1
-    site.start("air", "channel mesh --dir air --hold --clock virtual")
-    site.stations(*range(4))
+    unpack(site, "camp-0.10.0.tar.xz", last_run=1)
     site.play(runs_away)
     site.broker()
     crew = site.subscribe()
@@ -452,3 +537,30 @@ def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp, runs_away: int) -> 
         assert last_word(site, crew, key) == "counted"
     assert last_word(site, crew, "order") == "delivered" and site.play()["sum"] == 311
     assert crew.wait(FATE, key="order", final=True)["given"] == 2
+
+
+def test_the_state_and_the_notes_that_0_14_0_wrote_open_whole(site: Camp) -> None:
+    """An earlier state had +1 and the Python client's +20 counted, and -400 refused. This one had
+    those from its broker. It had +300 counted and +4000 waiting, and had queued the rest."""
+    unpack(site, "camp-0.14.0.tar.xz", last_run=7)
+    site.broker()
+    crew = site.subscribe()
+    site.gateway()
+    assert crew.wait(f"{OWN}/runs/7")["result"]["sum"] == 321
+    send(crew, "counted", "counted", add=300)
+    for key in ["waiting", "queued", "fix"]:
+        assert last_word(site, crew, key) == "counted"
+    assert last_word(site, crew, "order") == "delivered"
+    site.wipe_rover_0()
+    site.stations(0)
+    site.play(3)
+    send(crew, "recalled", "unknown", add=1)
+    crew.send("input", '{"add": -400, "key": "typo"}')
+    assert last_word(site, crew, "typo") == "underflow"
+    send(crew, "new", "waiting", add=600_000)
+    assert site.play()["sum"] == 654_311
+    # Only the client's notes know its key now.
+    site.kill("gateway")
+    site.gateway(f"--state empty --mqtt {HOST}:{PORT}")
+    with pytest.raises(Unconfirmed, match="unknown"):
+        Gateway(site.subscribe().client, station=0, timeout=150).add(20, key="noted")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import FATE, OWN, Camp, Subscriber, until
+from conftest import DATE, FATE, OWN, Camp, Subscriber, until
 from quiet_mesh import Json, Refused, Unconfirmed
 from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway
 
@@ -132,7 +132,7 @@ def test_a_correction_that_waited_stays_in_its_season(
 
 @pytest.mark.parametrize("is_of_this_season", [True, False])
 def test_a_new_sender_s_wait_for_the_broker_is_dated(
-    camp: Camp, crew: Subscriber, is_of_this_season: bool, monkeypatch: pytest.MonkeyPatch
+    camp: Camp, crew: Subscriber, is_of_this_season: bool
 ) -> None:
     def begin_season() -> None:
         camp.new_season(camp.last_run + 3)
@@ -140,7 +140,6 @@ def test_a_new_sender_s_wait_for_the_broker_is_dated(
         camp.run("submit fleet/station-0 --add 100")
         camp.play(2)
 
-    monkeypatch.setattr("quiet_mesh.mqtt.GRACE_ATTEMPTS", 99, raising=False)
     if is_of_this_season:
         begin_season()
     crew.wait(f"{OWN}/runs/{camp.last_run}")
@@ -151,13 +150,16 @@ def test_a_new_sender_s_wait_for_the_broker_is_dated(
     line.disconnect()
     line.loop_stop()
     camp.kill("broker")
-    # Ages are rounded down, and do not count the time for which the broker retains them.
-    time.sleep(RESEND_SECONDS)
+    # Ages are rounded down.
+    time.sleep(2)
     with ThreadPoolExecutor() as pool:
         call = pool.submit(Gateway(line, station=0, timeout=150).add, -30, key="fix")
         time.sleep(RESEND_SECONDS + 1)
         if not is_of_this_season:
             begin_season()
+        # More runs than the gateway keeps the dates of.
+        for _ in range(12):
+            camp.play()
         # The sender is back before the gateway.
         camp.processes["gateway"].send_signal(signal.SIGSTOP)
         camp.broker()
@@ -244,3 +246,92 @@ def test_any_sender_can_date_its_repeat(camp: Camp, crew: Subscriber) -> None:
     camp.play()
     (crew := lose_everything(camp)).send("input", json.dumps(body | resend))
     assert crew.wait(FATE, request=body | {"field": "tally"}, final=True)["fate"] == "unknown"
+
+
+@pytest.mark.parametrize("is_of_this_season", [True, False])
+def test_a_new_sender_s_correction_that_timed_out_keeps_its_season(
+    camp: Camp, crew: Subscriber, is_of_this_season: bool
+) -> None:
+    """It has never heard a date, as the broker hangs. The gateway then restarts."""
+
+    def begin_season() -> None:
+        camp.new_season(camp.last_run + 3)
+        camp.play(5)
+        camp.run("submit fleet/station-0 --add 100")
+        camp.play(2)
+
+    if is_of_this_season:
+        begin_season()
+    crew.wait(f"{OWN}/runs/{camp.last_run}")
+    # Ages are saved with each run, and the time of the restart is not counted.
+    time.sleep(5 * RESEND_SECONDS * is_of_this_season)
+    camp.play()
+    crew.wait(f"{OWN}/runs/{camp.last_run}")
+    line = camp.subscribe()
+    camp.processes["broker"].send_signal(signal.SIGSTOP)
+    with pytest.raises(TimeoutError):
+        Gateway(line.client, station=0, timeout=RESEND_SECONDS + 1).add(-30, key="fix")
+    if not is_of_this_season:
+        begin_season()
+    camp.kill("gateway")
+    camp.processes["broker"].send_signal(signal.SIGCONT)
+    connect(camp)
+    word = last_word(camp, lambda it: it.add(-30, key="fix"))
+    assert (word, camp.play()["sum"]) == [("superseded", 100), ("counted", 70)][is_of_this_season]
+
+
+def test_a_correction_that_stalled_on_the_line_keeps_its_season(
+    camp: Camp, crew: Subscriber
+) -> None:
+    assert last_word(camp, lambda it: it.add(40, key="typo")) == "counted"
+    line, stalled = camp.subscribe(), list[bytes]()
+    publish = line.client.publish
+
+    def stall(topic: str, payload: bytes) -> None:
+        stalled.append(payload) if b"fix" in payload else publish(topic, payload)
+
+    line.client.publish = stall  # type: ignore[method-assign, assignment]
+    until(lambda: attempt(line, lambda it: it.add(-30, key="fix")) or stalled)
+    camp.new_season(camp.last_run + 3)
+    camp.play(5)
+    camp.run("submit fleet/station-0 --add 100")
+    camp.play(2)
+    crew.wait(f"{OWN}/runs/{camp.last_run}")
+    crew.send("input", stalled[0].decode())
+    assert crew.wait(FATE, key="fix", final=True).get("error") == "superseded"
+
+
+def test_a_repeated_reading_follows_one_that_was_queued_before_it(
+    camp: Camp, crew: Subscriber
+) -> None:
+    def send(key: str, value: int, resend: Json) -> None:
+        crew.send("input", json.dumps({"field": "priority", "set": value, "key": key} | resend))
+        crew.wait(FATE, key=key, fate="queued")
+
+    crew.wait(f"{OWN}/runs/0")
+    camp.kill("0")
+    before = crew.wait(DATE, taken=0, tenure=0)["resend"]
+    send("older", 1, {})
+    # The first sendings of these two were lost.
+    send("newer", 2, crew.wait(DATE, taken=1)["resend"])
+    send("oldest", 3, before)
+    camp.stations(0)
+    assert last_word(camp, lambda it: it.set("priority", 2, key="newer")) == "counted"
+    assert last_word(camp, lambda it: it.set("priority", 3, key="oldest")) == "superseded"
+    assert json.loads(camp.report(camp.last_run))["counted"]["priority"] == 2
+
+
+def test_a_sender_with_no_notes_sets_two_readings_before_a_run(
+    camp: Camp, crew: Subscriber
+) -> None:
+    def set_newer(gateway: Gateway) -> Json:
+        gateway.state = "mesh/stations.csv"
+        return gateway.set("priority", 2, key="newer")
+
+    crew.send("input", '{"field": "priority", "set": 1, "key": "older"}')
+    crew.wait(FATE, fate="waiting")
+    line = camp.subscribe()
+    with pytest.warns(match="cannot note"):
+        until(lambda: attempt(line, set_newer) or '"newer"' in str(crew.texts(FATE)))
+    with pytest.warns(match="cannot note"):
+        assert last_word(camp, set_newer) == "counted"

@@ -79,10 +79,12 @@ def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) 
         Station(ROVER).call("/v1/orders", {"text": key, "to": 1, "key": key})
         camp.run(f"order {ROVER} --withdraw --key {key}")
     lose_the_log(camp)
-    assert ["withdrawn" in order(key) for key in keys[::2]] == [False, True]
+    assert all("no last word" in order(key) for key in keys[::2])
     for code, key in enumerate(keys[1::2]):
         camp.run(f"order {ROVER} {key} --to 1 --key {key}", code=code)
     camp.play(3)
+    camp.report(camp.last_run)
+    assert ["withdrawn" in order(key) for key in keys[::2]] == [False, True]
     inbox = json.loads(camp.run("inbox fleet/station-1 --json"))
     assert [(it["text"], it["given"]) for it in inbox] == [(key, given) for key in keys[:2]]
 

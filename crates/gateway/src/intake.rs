@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use quiet_mesh_core::Stamp;
+use quiet_mesh_core::{Receipt, Stamp};
 
 use crate::clock::Reading;
 use crate::keys::Keys;
+use crate::message::number_of;
 use crate::request::{Answer, Kind, Request, refusal};
 use crate::requests::Requests;
 
@@ -15,8 +16,7 @@ const MAX_OPEN: usize = 10_000;
 /// What is known of when a message was published.
 #[derive(Default)]
 pub(crate) struct Origin {
-    /// Since when it may have waited at the broker, if it is not new.
-    pub waited_since: Option<Stamp>,
+    pub not_before: Receipt,
     /// Whether it was retained, perhaps for another fleet, which has counted it.
     pub may_be_foreign: bool,
 }
@@ -24,17 +24,26 @@ pub(crate) struct Origin {
 /// The messages that one write saves.
 #[derive(Default)]
 pub(crate) struct Batch {
+    fleet: String,
+    /// The name of this process in its dates.
+    pub process: String,
     /// None of them came to the gateway earlier than this.
     now: Stamp,
     reading: Option<Reading>,
+    /// The new requests, and those that take the place of one with their key.
     pub new: Vec<Request>,
     places: HashMap<(Kind, String), usize>,
     pub answers: Vec<Answer>,
+    /// The sender and the `seq` of each that has them.
+    pub numbers: Vec<(String, u64)>,
+    /// How many were refused as retained.
+    pub retained: usize,
 }
 
 impl Batch {
-    pub fn new(now: Stamp, reading: Option<Reading>) -> Self {
+    pub fn new(fleet: String, now: Stamp, reading: Option<Reading>) -> Self {
         Batch {
+            fleet,
             now,
             reading,
             ..Batch::default()
@@ -46,51 +55,112 @@ impl Batch {
         (kind, message): (Kind, &[u8]),
         origin: Origin,
         requests: &Requests,
-        keys: &mut Keys,
+        keys: &Keys,
     ) -> Result<()> {
-        let mut request = match Request::parse(kind, message) {
+        self.numbers.extend(number_of(message));
+        let request = match Request::parse(kind, message) {
             Ok(request) => request,
             Err(answer) => {
                 self.answers.push(answer);
                 return Ok(());
             }
         };
-        let name = (kind, request.key.clone());
-        let (saved, since) = (requests.first(&request)?, keys.since(&request));
-        let first = saved
-            .as_ref()
-            .or(self.places.get(&name).map(|&it| &self.new[it]));
+        let place = self
+            .places
+            .get(&(request.kind, request.key.clone()))
+            .copied();
+        let first = match place {
+            Some(place) => Some(self.new[place].clone()),
+            None => requests.first(&request)?,
+        };
+        let (fleet, since) = (&request.envelope.fleet, keys.since(&self.fleet, &request)?);
         let refuse =
             |error, why: &str, is_final| request.answer_with(refusal(error, why), is_final);
-        self.answers.push(match first {
-            Some(first) if first.body == request.body => first.answer(),
-            _ if origin.may_be_foreign && (since.is_none() || first.is_some()) => {
-                let why = "the broker had retained this, perhaps for another fleet: send it again if it is for this one";
+        let answer = match first {
+            _ if fleet.as_ref().is_some_and(|it| *it != self.fleet) => {
+                refuse("other-fleet", "its `fleet` is not this gateway's", true)
+            }
+            Some(first) if first.body == request.body => {
+                let mended = first.mended_by(&request, self.reading);
+                match mended.filter(|_| !origin.may_be_foreign) {
+                    Some(mended) => {
+                        self.push(mended);
+                        return Ok(());
+                    }
+                    None => first.answer(),
+                }
+            }
+            _ if origin.may_be_foreign
+                && fleet.is_none()
+                && (since.is_none() || first.is_some()) =>
+            {
+                self.retained += 1;
+                let why = "the broker had retained this, perhaps for another fleet: if it is for this one, send it again with the `fleet` of keys/date";
                 refuse("retained", why, false)
             }
-            Some(_) => refuse("key-reused", "this key came before with another body, which stands", true),
-            None if requests.lock().len() + self.new.len() >= MAX_OPEN => {
-                refuse("busy", &format!("{MAX_OPEN} requests are open: send this again later"), false)
-            }
-            None => {
-                request.arrive([since.unwrap_or(self.now), self.now], origin.waited_since, self.reading);
-                let earliest = request.earliest();
-                request.heed_sender();
-                match since {
-                    None => {
-request.date_by_clock(self.reading);
-keys.note(&request, earliest);
-}
-                    Some(_) if keys.is_arriving(&request) => request.load(),
-                    Some(_) => request.resume(),
-                }
-                keys.refusal(&request).inspect(|it| request.refuse_again(it));
-                self.places.insert(name, self.new.len());
-                self.new.push(request);
-                return Ok(());
-            }
-        });
+            Some(_) => refuse(
+                "key-reused",
+                "this key came before with another body, which stands",
+                true,
+            ),
+            None if requests.lock().len() + self.new.len() >= MAX_OPEN => refuse(
+                "busy",
+                &format!("{MAX_OPEN} requests are open: send this again later"),
+                false,
+            ),
+            None => return self.open(request, since, origin.not_before, requests, keys),
+        };
+        self.answers.push(answer);
         Ok(())
+    }
+
+    /// Opens a request whose key the store has no request for, though it may know it to be sent `since` some time.
+    fn open(
+        &mut self,
+        mut request: Request,
+        since: Option<Stamp>,
+        not_before: Receipt,
+        requests: &Requests,
+        keys: &Keys,
+    ) -> Result<()> {
+        let may_be_repeat = request.kind == Kind::Input && !request.is_dated(self.reading);
+        // This process would have any key that was first sent after a date of its own.
+        if since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process) {
+            request.forget_sending_of(self.now);
+        }
+        let doubt = keys.doubt().filter(|_| may_be_repeat && since.is_none());
+        let first_sent = since.or(doubt).unwrap_or(self.now);
+        request.arrive([first_sent, self.now], not_before, self.reading);
+        if since.is_none() && self.is_after_last_reading(&request, requests) {
+            request.follow_readings();
+        }
+        request.heed_sender();
+        match (since, doubt) {
+            (Some(_), _) => request.resume(),
+            (None, Some(_)) => request.doubt(self.now),
+            (None, None) => request.date_by_clock(self.reading),
+        }
+        requests.recall_refusal(&self.fleet, &mut request)?;
+        self.push(request);
+        Ok(())
+    }
+
+    /// Whether it is a reading whose date names the last open one of its field, which no station's date could.
+    fn is_after_last_reading(&self, request: &Request, requests: &Requests) -> bool {
+        let after = &request.envelope.after;
+        !after.is_empty()
+            && request.reading().is_some()
+            && (requests.lock().values().chain(&self.new))
+                .rfind(|it| it.reading() == request.reading())
+                .is_some_and(|it| after.contains(&it.digest()))
+    }
+
+    fn push(&mut self, request: Request) {
+        let name = (request.kind, request.key.clone());
+        match *self.places.entry(name).or_insert(self.new.len()) {
+            place if place < self.new.len() => self.new[place] = request,
+            _ => self.new.push(request),
+        }
     }
 }
 
@@ -102,19 +172,17 @@ mod tests {
     use crate::store::Store;
 
     #[test]
-    fn only_a_new_key_is_dated_by_the_clock() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Arc::new(Store::open(folder.path()).unwrap());
-        let requests = Requests::open(store.clone()).unwrap();
-        let keys = &mut Keys::load(&store, String::new(), Default::default()).unwrap();
-        // The first request is not saved, as in a backup from just before that.
-        let leaps = [9, 17].map(|next_run| {
-            let reading = serde_json::json!({"next_run": next_run, "at": "2027-01-01T00:00:00Z"});
-            let mut batch = Batch::new(Stamp::default(), serde_json::from_value(reading).ok());
+    fn only_a_key_that_is_sure_to_be_new_is_dated_by_the_clock() {
+        let leaps = [true, false].map(|is_whole| {
+            let folder = tempfile::tempdir().unwrap();
+            let store = Arc::new(Store::open(folder.path()).unwrap());
+            let requests = Requests::open(store.clone()).unwrap();
+            let keys = Keys::compared(store, is_whole);
+            let reading = serde_json::json!({"next_run": 9, "at": "2027-01-01T00:00:00Z"});
+            let reading = serde_json::from_value(reading).ok();
+            let mut batch = Batch::new(String::new(), Stamp::default(), reading);
             let message = (Kind::Input, &br#"{"add": 5, "key": "a"}"#[..]);
-            batch
-                .add(message, Origin::default(), &requests, keys)
-                .unwrap();
+            (batch.add(message, Origin::default(), &requests, &keys)).unwrap();
             serde_json::json!(batch.new[0])["leap"].as_u64()
         });
         assert_eq!(leaps, [Some(9), None]);
@@ -128,7 +196,7 @@ mod tests {
         let take = |text: &str| {
             let (store, mut batch) = (open(), Batch::default());
             let requests = Requests::open(store.clone()).unwrap();
-            let keys = &mut Keys::load(&store, String::new(), Default::default()).unwrap();
+            let keys = &Keys::open(store).unwrap();
             batch
                 .add(
                     (Kind::Input, text.as_bytes()),
@@ -137,7 +205,7 @@ mod tests {
                     keys,
                 )
                 .unwrap();
-            requests.take(batch.new, keys).unwrap();
+            requests.take(batch.new).unwrap();
             batch.answers.pop().map(|it| it.within(usize::MAX))
         };
         assert_eq!(take(r#"{"add": 5, "key": "a"}"#), None);
@@ -151,6 +219,12 @@ mod tests {
             (r#"{"add": 1, "add": 2, "key": "b"}"#, "duplicate field"),
             (r#"{"ad": 5, "key": "b"}"#, "unknown field"),
             (r#"{"add": 5, "key": "b", "replaces": 1}"#, "leave out"),
+            (r#"{"add": 5, "key": "b", "fleet": "x"}"#, "other-fleet"),
+            (r#"{"add": 5, "key": "b", "seq": 1}"#, "goes with a `seq`"),
+            (
+                r##"{"add": 5, "key": "b", "seq": 1, "sender": "#"}"##,
+                "letters",
+            ),
             ("five", "not JSON"),
             (&" ".repeat(8193), "too-large"),
         ] {

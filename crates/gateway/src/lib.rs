@@ -8,17 +8,20 @@
 mod archive;
 mod broker;
 mod clock;
+mod dates;
 mod intake;
 mod keys;
 mod link;
 mod loss;
+mod message;
 mod metrics;
+mod old_keys;
 mod options;
 mod page;
 mod peer;
-mod probe;
 mod request;
 mod requests;
+mod senders;
 mod situation;
 mod store;
 mod tls;
@@ -27,15 +30,17 @@ mod web;
 mod wire;
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quiet_mesh_client::{Client, StationId, Status, Timestamp};
-use quiet_mesh_core::{Receipt, Role, Run, Stamp};
+use quiet_mesh_core::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
 use clock::Reading;
+use dates::Dates;
+use keys::Keys;
 use loss::{LOSSES, Loss};
 pub use options::Options;
 use requests::Requests;
@@ -48,8 +53,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long the broker's messages may wait for the station to tell the time.
 const GLANCE: Duration = Duration::from_millis(200);
 
-/// A sender can date a wait of about so many runs.
-const PAST_RUNS: usize = 8;
+/// A station that takes so long to answer is out of reach.
+const HUNG: Duration = Duration::from_secs(5);
 
 /// The setting that ties the store to one station of one fleet.
 const ROVER: &str = "rover";
@@ -61,12 +66,8 @@ struct Gateway {
     store: Arc<Store>,
     requests: Requests,
     view: Mutex<View>,
-    /// The station's epoch, and a run that cannot have started before it last answered.
-    now: Mutex<Stamp>,
-    /// The last date that it gave, which also has its season and the readings that it had taken.
-    date: Mutex<Option<Receipt>>,
-    /// Since when each of the latest runs of `now` has been known. Oldest first.
-    past: Mutex<Vec<(Run, Instant)>>,
+    keys: Keys,
+    dates: Mutex<Dates>,
     /// The last of its clock.
     reading: Mutex<Option<Reading>>,
 }
@@ -83,10 +84,10 @@ impl Gateway {
 
     /// The station's status. At another station, the store's open inputs would count a second time.
     fn status(&self) -> Result<Status> {
-        self.heed(self.station.status()?)
+        self.heed(self.station.clone().with_timeout(HUNG).status()?)
     }
 
-    /// Brings [`Self::now`] up to date, unless the station is slow to answer.
+    /// Brings [`Self::dates`] up to date, unless the station is slow to answer.
     fn ask_the_time(&self) -> Result<()> {
         let status = self.station.clone().with_timeout(GLANCE).status();
         status.map_or(Ok(()), |it| self.heed(it).map(drop))
@@ -108,37 +109,14 @@ impl Gateway {
                 ))
             ),
         }
-        let mut now = self.now();
-        now.epoch = status.epoch;
-        now.run = status.resend.as_ref().map_or(now.run, |it| it.unanswered);
-        self.note_run(now.run);
-        drop(now);
-        (status.resend.iter()).for_each(|it| self.date().clone_from(&it.date));
+        self.keys.heed(&status)?;
+        self.dates().note(&status, &self.store)?;
         Reading::of(&status).inspect(|&it| *self.reading() = Some(it));
         Ok(status)
     }
 
-    fn now(&self) -> MutexGuard<'_, Stamp> {
-        self.now.lock().expect("a panic ends the gateway")
-    }
-
-    fn note_run(&self, run: Run) {
-        let mut past = self.past();
-        past.retain(|it| it.0 <= run);
-        if past.last().is_none_or(|it| it.0 < run) {
-            past.push((run, Instant::now()));
-        }
-        if past.len() > PAST_RUNS {
-            past.remove(0);
-        }
-    }
-
-    fn past(&self) -> MutexGuard<'_, Vec<(Run, Instant)>> {
-        self.past.lock().expect("a panic ends the gateway")
-    }
-
-    fn date(&self) -> MutexGuard<'_, Option<Receipt>> {
-        self.date.lock().expect("a panic ends the gateway")
+    fn dates(&self) -> MutexGuard<'_, Dates> {
+        self.dates.lock().expect("a panic ends the gateway")
     }
 
     fn reading(&self) -> MutexGuard<'_, Option<Reading>> {
@@ -181,9 +159,8 @@ pub async fn run(options: Options) -> Result<()> {
     let gateway = Arc::new(Gateway {
         station: Client::new(&options.folder).with_notes(None),
         for_orders: Client::new(&options.folder),
-        now: Mutex::default(),
-        date: Mutex::default(),
-        past: Mutex::default(),
+        keys: Keys::open(store.clone())?,
+        dates: Mutex::new(Dates::load(&store)?),
         reading: Mutex::default(),
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),

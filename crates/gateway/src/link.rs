@@ -7,16 +7,13 @@
 //! among them for the next connection. So a gap in a flood ends this one, once what came before is saved.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::os::unix::net::UnixDatagram;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use rumqttc::{QoS, Transport};
+use rumqttc::QoS;
 
-use crate::probe::Prober;
-use crate::wire::{Heard, Message, PATIENCE, Purpose, TooLarge, Wire};
+use crate::wire::{Broker, Heard, Message, PATIENCE, TooLarge, Wire};
 
 /// The most messages that wait for the broker's acknowledgement.
 const WINDOW: usize = 16;
@@ -36,28 +33,6 @@ const FLOOD: usize = 200;
 /// The most that a packet adds to its topic and its payload.
 const HEADER_BYTES: usize = 10;
 
-pub(crate) struct Broker {
-    /// As the user gave it: an IPv6 address has its brackets.
-    pub host: String,
-    pub port: u16,
-    pub prefix: String,
-    pub login: Option<(String, String)>,
-    pub transport: Transport,
-    /// Keeps the rover's other gateways from it.
-    pub lock: OnceLock<UnixDatagram>,
-    pub prober: Prober,
-    /// The shortest payload for which it has ended a connection.
-    pub too_large: AtomicUsize,
-    /// Whether it has yet to answer the last subscription to its uptime.
-    pub owes_uptime: AtomicBool,
-}
-
-impl Broker {
-    pub fn bare_host(&self) -> &str {
-        self.host.trim_matches(['[', ']'])
-    }
-}
-
 /// A message's topic and payload.
 type Sent = (String, Vec<u8>);
 
@@ -73,9 +48,8 @@ pub(crate) struct Link<'a> {
     /// Whether a message was left out. None after it is taken, since readings depend on their order.
     pub has_gap: bool,
     has_answered: bool,
-    subscribing: VecDeque<String>,
-    /// Whether the broker has refused the topic of the probes. The gateway can do without that one.
-    pub refuses_probes: bool,
+    /// The subscriptions that await an answer: the topic of each that the gateway cannot do without.
+    subscribing: VecDeque<Option<String>>,
     unacknowledged: VecDeque<Sent>,
     unechoed: VecDeque<Sent>,
     /// The [families](family) that have lost a message, each with its last, to try it with.
@@ -98,7 +72,7 @@ fn family(topic: &str) -> &str {
 impl<'a> Link<'a> {
     /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
     pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
-        let (wire, terms) = Wire::open(broker, id, Purpose::Session, (online, "false"))?;
+        let (wire, terms) = Wire::open(broker, id, (online, "false"))?;
         Ok(Link {
             broker,
             wire,
@@ -109,7 +83,6 @@ impl<'a> Link<'a> {
             has_gap: false,
             has_answered: false,
             subscribing: VecDeque::new(),
-            refuses_probes: false,
             unacknowledged: VecDeque::new(),
             unechoed: VecDeque::new(),
             dropped: BTreeMap::new(),
@@ -121,7 +94,7 @@ impl<'a> Link<'a> {
     }
 
     /// The backlog may crowd out the first answers, so it asks until one comes. It asks to leave `online`,
-    /// or each connection that fails would add its will to the queue.
+    /// which it does not need queued.
     pub fn await_answer(&mut self, online: &str) -> Result<()> {
         let began = Instant::now();
         while !self.has_answered {
@@ -132,13 +105,41 @@ impl<'a> Link<'a> {
             self.wire.unsubscribe(online);
             self.listen(RETEST, |it| it.has_answered)?;
         }
+        self.inbox.iter_mut().for_each(|it| it.was_queued = true);
         Ok(())
     }
 
     /// Returns once the broker has granted them all.
     pub fn subscribe(&mut self, topics: &[String], qos: QoS) -> Result<()> {
-        self.subscribing.extend(topics.iter().cloned());
+        self.subscribing.extend(topics.iter().cloned().map(Some));
         topics.iter().for_each(|it| self.wire.subscribe(it, qos));
+        self.await_subscriptions()
+    }
+
+    /// The same at QoS 1, [with the flag](Wire::subscribe_with_retain_flag).
+    pub fn subscribe_with_retain_flag(&mut self, topics: &[String]) -> Result<()> {
+        self.subscribing.extend(topics.iter().cloned().map(Some));
+        (topics.iter()).for_each(|it| self.wire.subscribe_with_retain_flag(it));
+        self.await_subscriptions()
+    }
+
+    /// Subscribes at QoS 1, and returns once the broker has granted or refused each.
+    pub fn subscribe_if_allowed(&mut self, topics: &[String]) -> Result<()> {
+        self.subscribing.extend(topics.iter().map(|_| None));
+        (topics.iter()).for_each(|it| self.wire.subscribe(it, QoS::AtLeastOnce));
+        self.await_subscriptions()
+    }
+
+    /// The same. A broker may end the connection at one that it denies, and the next then does without.
+    pub fn subscribe_or_do_without(&mut self, topics: &[String]) -> Result<()> {
+        if !self.broker.owes_answer.swap(true, Relaxed) {
+            self.subscribe_if_allowed(topics)?;
+        }
+        self.broker.owes_answer.store(false, Relaxed);
+        Ok(())
+    }
+
+    fn await_subscriptions(&mut self) -> Result<()> {
         self.wait_until("it does not answer", |it| it.subscribing.is_empty())
     }
 
@@ -169,8 +170,15 @@ impl<'a> Link<'a> {
         self.send(sent, retain)
     }
 
-    /// Publishes, and looks for no echo.
-    pub fn send(&mut self, sent: Sent, retain: bool) -> Result<()> {
+    /// Has the broker retain a message that is not too long for it, and looks for no echo.
+    pub fn send_if_room(&mut self, sent: Sent) -> Result<()> {
+        match sent.1.len() <= self.room(&sent.0) {
+            true => self.send(sent, true),
+            false => Ok(()),
+        }
+    }
+
+    fn send(&mut self, sent: Sent, retain: bool) -> Result<()> {
         self.wait_until("it acknowledges nothing", |it| {
             it.unacknowledged.len() < WINDOW
         })?;
@@ -200,17 +208,6 @@ impl<'a> Link<'a> {
         Ok(!self.is_mended
             && !self.dropped.contains_key(family)
             && !self.too_large.contains(family))
-    }
-
-    /// Whether the broker gives what it has retained on `topic`. It need not say that it denies a reader.
-    /// At QoS 1 that may wait behind any message that is yet to be acknowledged.
-    pub fn can_read(&mut self, topic: String, qos: QoS) -> Result<bool> {
-        let before = self.inbox.len();
-        self.subscribe(std::slice::from_ref(&topic), qos)?;
-        self.listen(ECHO_PATIENCE, |it| {
-            it.inbox[before..].iter().any(|it| it.topic == topic)
-                || qos == QoS::AtLeastOnce && it.inbox.iter().any(|it| it.id.is_some())
-        })
     }
 
     /// Now and then, repeats the last message of each family that the broker drops.
@@ -289,14 +286,11 @@ impl<'a> Link<'a> {
             Heard::Unsubscribed => self.has_answered = true,
             Heard::Message(Message { id: Some(id), .. }) if self.follows_gap(id) => {}
             Heard::Subscribed { is_refused } => {
-                // The gateway can do without the broker's own topics.
-                let is_missed = |it: &String| is_refused && !it.starts_with('$');
-                if let Some(topic) = self.subscribing.pop_front().filter(is_missed) {
+                if let Some(topic) = self.subscribing.pop_front().flatten() {
                     ensure!(
-                        topic.ends_with("/probe"),
+                        !is_refused,
                         "it refuses a subscription to {topic}: see its access list"
                     );
-                    self.refuses_probes = true;
                 }
             }
             Heard::Published { is_refused } => {
@@ -306,16 +300,18 @@ impl<'a> Link<'a> {
                     self.dropped.insert(family(&sent.0).into(), sent);
                 }
             }
-            Heard::Message(message) => {
+            Heard::Message(mut message) => {
                 let is_echo = |it: &Sent| it.0 == message.topic && it.1 == message.payload;
                 let family = family(&message.topic);
-                if !message.is_replay
-                    && !self.stop_awaiting(is_echo)
+                let is_awaited = !message.is_retained && self.stop_awaiting(is_echo);
+                if !message.is_retained
+                    && !is_awaited
                     && self.dropped.get(family).is_some_and(is_echo)
                 {
                     self.dropped.remove(family);
                     self.is_mended = true;
                 }
+                message.is_echo = is_awaited;
                 self.inbox.push(message);
             }
         }

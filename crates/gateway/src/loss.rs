@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Their name in the store.
 pub(crate) const LOSSES: &str = "losses";
 
-const LASTS: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const LASTS: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -52,12 +52,10 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
             "the broker dropped a message for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
         }
         Loss::Session => {
-            "the broker had forgotten the gateway, or has restarted with no sign that it saved its queue (Mosquitto's persistence)"
+            "the broker had forgotten the gateway and its queue (Mosquitto's persistence)"
         }
         Loss::Access => "the broker did not let the gateway read its topics (see its access list)",
-        Loss::State => {
-            "the gateway's state was lost or put back, and lacks keys that the broker has"
-        }
+        Loss::State => "the gateway's state was lost or put back, with whatever it had queued",
     };
     let at = at.strftime("%Y-%m-%d %H:%M UTC");
     format!(

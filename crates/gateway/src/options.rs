@@ -9,15 +9,14 @@ use quiet_mesh_client::{API_LOCK, SOCKET};
 use rumqttc::Transport;
 use tokio_rustls::TlsAcceptor;
 
-use crate::link::Broker;
-use crate::probe::Prober;
 use crate::tls;
+use crate::wire::Broker;
 
 /// What `quiet-mesh gateway` takes.
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "Each committed run is published as quiet-mesh/result. Station 3 takes inputs such as\n\
-    {\"add\": 5, \"key\": \"sample-17\"} at quiet-mesh/station/3/input, and answers at quiet-mesh/station/3/fate."
+    {\"total\": 125} or {\"add\": 5, \"key\": \"sample-17\"} at quiet-mesh/station/3/input, and answers at quiet-mesh/station/3/fate."
 )]
 pub struct Options {
     /// A rover's folder, or the one that its --api names
@@ -113,9 +112,13 @@ impl Options {
         Ok(Some(Broker {
             host: host.to_owned(),
             port,
-            lock: Default::default(),
-            prober: Prober::new()?,
-            owes_uptime: false.into(),
+            process: uuid::Uuid::new_v4().simple().to_string(),
+            dates_sent: 0.into(),
+            locks: Default::default(),
+            rival_epoch: 0.into(),
+            owed_dates: Default::default(),
+            backlog: 0.into(),
+            owes_answer: false.into(),
             too_large: usize::MAX.into(),
             prefix: prefix.to_owned(),
             login: self

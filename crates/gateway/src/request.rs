@@ -1,16 +1,17 @@
 //! One input or order, from its message to its last answer.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_client::{
-    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Problem, Run, Status,
-    Submission, Timestamp,
+    Client, Delivery, Error, Fate, KeyPage, NewOrder, OrderId, OrderStatus, Problem, Run, Status,
+    Submission, Timestamp, Total,
 };
-use quiet_mesh_core::{Input, Receipt, Refusal, Resend, Stamp};
+use quiet_mesh_core::{Input, Receipt, Refusal, Resend, Stamp, TotalFate};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::clock::Reading;
+use crate::message::{Envelope, Fields};
 
 /// The station's own limits.
 pub(crate) const MAX_BYTES: usize = 8192;
@@ -29,11 +30,20 @@ const SHUT_OUT: &str = "shut-out";
 
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
+/// The errors of an `unknown` that its sender can mend: with a date, or by repeating it at all.
+const UNDATED: &str = "undated";
+const UNCONFIRMED: &str = "unconfirmed";
+
+/// Such an answer is final only after this, so that a sender that repeats until then does mend it.
+const REPEAT_PATIENCE: Duration = Duration::from_secs(12);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Kind {
     Input,
     Order,
+    /// It comes as an input, and needs neither a key nor a date.
+    Total,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +51,7 @@ pub(crate) enum Kind {
 pub(crate) enum Body {
     Input(Submission),
     Order(NewOrder),
+    Total(Total),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,21 +68,43 @@ pub(crate) struct Request {
     delivery: Option<Delivery>,
     /// An order's id while the station holds it, and its `given` from then on.
     order: (Option<OrderId>, Option<u64>),
+    /// Its `place` among the orders with that `given`, and whether it is being withdrawn. A lost log forgets both.
+    #[serde(default)]
+    order_place: Option<u32>,
+    #[serde(default)]
+    is_withdrawn: bool,
     /// No gateway can have sent it earlier than this.
     #[serde(default)]
     pub since: Option<Stamp>,
     /// The earliest that a correction can have been published.
     #[serde(default)]
     date: Option<Stamp>,
+    /// The station's own date of that time, which also names the season.
+    #[serde(default)]
+    season_date: Option<Receipt>,
+    /// When it came, if it had no date and its key may have been sent before. Until the station takes it.
+    #[serde(default)]
+    undated_at: Option<Stamp>,
+    /// How often a repeat has taken its place in this process.
+    #[serde(skip)]
+    pub edition: u32,
+    /// Since when it awaits such a repeat.
+    #[serde(skip)]
+    asked_at: Option<Instant>,
+    #[serde(skip)]
+    pub envelope: Envelope,
     /// The later run that the station's unproven clock had as the next, when an addition's key was new.
     #[serde(default)]
     leap: Option<Run>,
     /// When an order was taken, and the last reading of the station's clock before that.
     #[serde(default)]
     taken: Option<(Timestamp, Reading)>,
-    /// Whether it comes from the store, which may be a backup, and has not been sent since.
+    /// Whether another state of the gateway may have sent it, and this one has not since.
     #[serde(skip)]
     is_loaded: bool,
+    /// Whether it comes from the store, which may be a backup.
+    #[serde(skip)]
+    is_restored: bool,
     /// Until it has been [heeded](Self::heed_sender).
     #[serde(skip)]
     first: First,
@@ -83,6 +116,8 @@ struct First {
     since: Option<Stamp>,
     date: Option<Box<Receipt>>,
     given: Option<Run>,
+    place: Option<u32>,
+    is_withdrawn: bool,
 }
 
 impl Body {
@@ -95,7 +130,11 @@ impl Body {
                 first.since = it.unanswered.take().map(|run| Stamp { epoch, run });
                 (first.date, it.first_date) = (it.date.take(), false);
             }
-            Body::Order(it) => first.given = it.given.take(),
+            Body::Order(it) => {
+                (first.given, first.place) = (it.given.take(), it.place.take());
+                first.is_withdrawn = std::mem::take(&mut it.withdrawn);
+            }
+            Body::Total(_) => {}
         }
         first
     }
@@ -145,17 +184,24 @@ impl Request {
         let message = message.strip_prefix(BYTE_ORDER_MARK).unwrap_or(message);
         let json: Value = serde_json::from_slice(message)
             .map_err(|it| refuse(Value::Null, "bad-request", format!("it is not JSON: {it}")))?;
-        let key = json["key"].as_str();
-        let bad = |why| refuse(json.clone(), "bad-request", why);
-        let key = key.filter(|it| (1..=MAX_KEY_BYTES).contains(&it.len())).ok_or_else(|| {
-            bad(format!("MQTT can deliver a message twice, so each needs a `key`: a text of 1 to {MAX_KEY_BYTES} bytes"))
-        })?;
-        let fields = &mut serde_json::Deserializer::from_slice(message);
+        let is_total = kind == Kind::Input && json.get("total").is_some();
+        let kind = if is_total { Kind::Total } else { kind };
+        let bad = |why: String| Answer::new(kind, json.clone(), refusal("bad-request", &why), true);
+        let key = json["key"]
+            .as_str()
+            .filter(|it| (1..=MAX_KEY_BYTES).contains(&it.len()));
+        if key.is_none() && !is_total {
+            return Err(bad(format!(
+                "MQTT can deliver a message twice, so each needs a `key`: a text of 1 to {MAX_KEY_BYTES} bytes"
+            )));
+        }
+        let fields: Fields = serde_json::from_slice(message).map_err(|it| bad(it.to_string()))?;
         let body = match kind {
-            Kind::Input => serde_path_to_error::deserialize(fields).map(Body::Input),
-            Kind::Order => serde_path_to_error::deserialize(fields).map(Body::Order),
+            Kind::Input => fields.body().map(Body::Input),
+            Kind::Order => fields.body().map(Body::Order),
+            Kind::Total => fields.body().map(Body::Total),
         };
-        let mut body = body.map_err(|it| bad(it.to_string()))?;
+        let (mut body, envelope) = (body.map_err(bad)?, fields.envelope().map_err(bad)?);
         let own = ["replaces", "receipt"];
         if let Some(field) = own.iter().find(|it| !json[it].is_null()) {
             return Err(bad(format!(
@@ -165,30 +211,40 @@ impl Request {
         if let Body::Input(submission) = &mut body {
             *submission = (&Input::try_from(&*submission).map_err(bad)?).into();
         }
+        if let Body::Total(total) = &mut body {
+            total.field.get_or_insert(Input::add(0).field);
+        }
         Ok(Request {
             place: 0,
             kind,
-            key: key.to_owned(),
+            key: key.map_or_else(|| json!(body).to_string(), str::to_owned),
             first: body.take_first(),
             body,
             news: json!({"fate": "queued"}),
             is_over: false,
             delivery: None,
             order: (None, None),
+            order_place: None,
+            is_withdrawn: false,
             since: None,
             date: None,
             leap: None,
             taken: None,
+            season_date: None,
+            undated_at: None,
+            edition: 0,
+            asked_at: None,
+            envelope,
             is_loaded: false,
+            is_restored: false,
         })
     }
 
-    /// Its key first came at `since`, and this message no earlier than `now`. At the broker, it may have
-    /// `waited_since` an earlier time.
+    /// Its key first came at `since`, and this message no earlier than `now`. It was published `not_before` a date.
     pub fn arrive(
         &mut self,
         [since, now]: [Stamp; 2],
-        waited_since: Option<Stamp>,
+        not_before: Receipt,
         reading: Option<Reading>,
     ) {
         self.since = Some(since);
@@ -201,9 +257,59 @@ impl Request {
         {
             **date = Receipt::unanswered(date.since().run);
         }
-        self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
+        if self.is_correction() {
+            let date = self.first.date.take().map_or(not_before, |it| *it);
+            (self.date, self.season_date) = (Some(date.since()), Some(date));
+        }
         let reading = reading.filter(|_| self.kind == Kind::Order);
         self.taken = reading.map(|it| (Timestamp::now(), it));
+    }
+
+    /// Whether its sender says when its key was first sent. A run that is yet to come is another fleet's.
+    pub fn is_dated(&self, reading: Option<Reading>) -> bool {
+        (self.first.since).is_some_and(|since| reading.is_none_or(|it| since.run <= it.next_run))
+    }
+
+    /// No other gateway can have sent it. If it is dated `now`, the clock may then [date it](Self::date_by_clock) better.
+    pub fn forget_sending_of(&mut self, now: Stamp) {
+        if self.amount() > 0 && self.first.since == Some(now) {
+            self.first = First::default();
+        }
+    }
+
+    /// It has no date, and came `now`. Its key may have been sent ever since its own `since`.
+    pub fn doubt(&mut self, now: Stamp) {
+        (self.undated_at, self.is_loaded) = (Some(now), true);
+    }
+
+    /// It is a reading that came after all of its field that are ahead of it, whatever the date that it carries.
+    pub fn follow_readings(&mut self) {
+        self.first.date = None;
+    }
+
+    /// Its name among the readings that a date comes after.
+    pub fn digest(&self) -> String {
+        KeyPage::digest(&self.key)
+    }
+
+    /// What takes its place if a `repeat` tells more than it did.
+    pub fn mended_by(&self, repeat: &Request, reading: Option<Reading>) -> Option<Request> {
+        let mut mended = self.clone();
+        if let Some(arrival) = self.undated_at.filter(|_| repeat.is_dated(reading)) {
+            // This gateway's own sendings came after its arrival.
+            (mended.since, mended.undated_at, mended.delivery) = (Some(arrival), None, None);
+            mended.first.since = repeat.first.since;
+            if self.reading().is_some() && self.is_over {
+                mended.first.date.clone_from(&repeat.first.date);
+            }
+            mended.heed_sender();
+        } else if self.news["error"] != UNCONFIRMED && !(self.kind == Kind::Total && self.is_over) {
+            return None;
+        }
+        (mended.news, mended.is_over) = (json!({"fate": "queued"}), false);
+        (mended.edition, mended.asked_at) = (self.edition + 1, None);
+        (mended.is_loaded, mended.is_restored) = (true, false);
+        Some(mended)
     }
 
     /// Its key is new, so no gateway has sent it before this `reading`.
@@ -214,37 +320,37 @@ impl Request {
         self.leap = leap.filter(|&leap| self.since.is_some_and(|it| leap > it.run));
     }
 
-    /// The earliest of its dates, which is what a gateway that knows only its key must go by.
-    pub fn earliest(&self) -> Stamp {
-        let told = self.first.date.as_ref().map(|it| it.since());
-        let dates = [self.since, self.date, self.first.since, told];
-        let meet = |a: Stamp, b: Stamp| Stamp {
-            epoch: a.epoch.min(b.epoch),
-            run: a.run.min(b.run),
-        };
-        dates.into_iter().flatten().reduce(meet).unwrap_or_default()
-    }
-
     /// Takes what its sender knows of an earlier sending.
     pub fn heed_sender(&mut self) {
-        let First { since, date, given } = std::mem::take(&mut self.first);
+        let First {
+            since,
+            date,
+            given,
+            place,
+            is_withdrawn,
+        } = std::mem::take(&mut self.first);
+        (self.order_place, self.is_withdrawn) = (given.and(place), is_withdrawn);
         self.order.1 = given.or(self.order.1);
-        if let Some(submission) = self
+        let Some(submission) = self
             .submission()
             .filter(|_| since.is_some() || date.is_some())
-        {
-            // Of two dates in one run the first stays, and a station's says more than the gateway's.
-            let mut delivery = Delivery::new(Submission {
-                date: date.clone(),
-                ..submission.clone()
-            });
-            let own = self.since.unwrap_or_default();
-            for it in self.date.into_iter().chain([own]) {
-                delivery.may_have_been_sent(&sent(own, Some(Receipt::sent(it))));
-            }
-            delivery.may_have_been_sent(&sent(since.unwrap_or(own), date.map(|it| *it)));
-            self.delivery = Some(delivery);
+        else {
+            return;
+        };
+        let date = date.or(self.date_of_correction());
+        let mut delivery = Delivery::new(Submission {
+            date,
+            ..submission.clone()
+        });
+        for it in self.since.into_iter().chain(since) {
+            delivery.may_have_been_sent(&sent(it, None));
         }
+        self.delivery = Some(delivery);
+    }
+
+    fn date_of_correction(&self) -> Option<Box<Receipt>> {
+        let date = self.season_date.clone();
+        date.or(self.date.map(Receipt::sent)).map(Box::new)
     }
 
     /// Whether it is a correction from before the next run, which nobody is known to have sent.
@@ -257,19 +363,56 @@ impl Request {
 
     /// Dates a new correction with the additions that waited ahead of it, if those cover it. No earlier
     /// run can count them, so it takes only from what they bring to their season.
-    pub fn follow<'a>(&mut self, ahead: impl Iterator<Item = &'a Request>) {
+    ///
+    /// While they are all uncounted, the station's date of `now` says how much goes on into a new season.
+    pub fn follow<'a>(&mut self, ahead: impl Iterator<Item = &'a Request>, now: Option<Receipt>) {
         let Some(date) = self.date else { return };
         let (mut sum, mut run) = (self.amount(), Run::MAX);
         for other in ahead.filter(|it| it.field() == self.field() && it.amount() != 0) {
-            if let Some(ack) = other.delivery.as_ref().and_then(Delivery::ack)
-                && ack.first_run > date.run
-            {
-                (sum, run) = (sum + other.amount(), run.min(ack.first_run));
+            match other.delivery.as_ref().and_then(Delivery::ack) {
+                Some(ack) if ack.first_run > date.run => {
+                    (sum, run) = (sum + other.amount(), run.min(ack.first_run));
+                }
+                None if other.is_correction() && !other.is_over => sum += other.amount(),
+                _ => {}
             }
         }
         if sum >= 0 {
+            self.season_date = now.filter(|it| it.leap().unwrap_or(it.since().run) <= run);
             self.date = Some(Stamp { run, ..date });
         }
+    }
+
+    /// Whether it is a correction from the store that a later state of that may have had refused.
+    pub fn may_have_been_refused(&self) -> bool {
+        self.is_restored
+            && self.is_correction()
+            && self.is_unsent()
+            && !self.is_over
+            && !self.is_lost()
+    }
+
+    /// Whether it is a correction of an earlier `season`.
+    pub fn is_from_before(&self, season: u32) -> bool {
+        (self.season_date.as_ref().and_then(Receipt::season)).is_some_and(|it| it < season)
+    }
+
+    /// Whether the additions that wait `ahead` of it bring all that it takes.
+    pub fn is_covered_by<'a>(&self, ahead: impl Iterator<Item = &'a Request>) -> bool {
+        let is_open = |it: &&Request| it.field() == self.field() && !it.is_over;
+        ahead.filter(is_open).map(Request::amount).sum::<i64>() + self.amount() >= 0
+    }
+
+    /// Ends it, unless its sender repeats it. One who was told of a refusal does not.
+    pub fn ask_for_repeat(&mut self) {
+        let why = "the station took other inputs while the gateway was off, and the gateway's state may be a backup: send this again, unless it has been refused";
+        self.end_unless_repeated(UNCONFIRMED, why);
+    }
+
+    fn end_unless_repeated(&mut self, error: &str, why: &str) {
+        (self.news["fate"], self.news["error"]) = ("unknown".into(), error.into());
+        (self.news["message"], self.is_over) = (why.into(), true);
+        self.asked_at = Some(Instant::now());
     }
 
     /// What it adds to a tally.
@@ -283,7 +426,7 @@ impl Request {
 
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
     pub fn load(&mut self) {
-        self.is_loaded = true;
+        (self.is_loaded, self.is_restored) = (true, true);
     }
 
     /// Whether it has no trace of a sending.
@@ -314,7 +457,7 @@ impl Request {
         let Body::Input(submission) = &self.body else {
             return None;
         };
-        let date = self.date.map(|it| Receipt::sent(it).into());
+        let date = self.date_of_correction();
         let new = || {
             Delivery::new(Submission {
                 date,
@@ -339,6 +482,9 @@ impl Request {
         status: &Status,
         last_given: Option<Run>,
     ) -> Result<(), Error> {
+        if self.kind == Kind::Total {
+            return Ok(());
+        }
         let since = self.since.unwrap_or_default();
         let is_new = self.delivery.is_none() && self.order.1.is_none();
         let (mut given, mut has_waited) = (None, since.epoch != status.epoch);
@@ -363,16 +509,28 @@ impl Request {
                 ..submission.clone()
             }));
         }
-        if !(self.is_loaded || is_new && has_waited) {
+        let needs_date = self.reading().is_some()
+            && (self.delivery.as_ref()).is_some_and(|it| {
+                it.submission().date.is_none()
+                    && it.submission().unanswered.is_some()
+                    && it.fate().is_none()
+                    && it.receipt().is_none()
+            });
+        if !(self.is_loaded || is_new && has_waited || needs_date) {
             return Ok(());
         }
         // A log that takes it vouches that this is its first sending, so a reading keeps its place in the queue.
-        let date = match is_new && self.reading().is_some() {
+        let has_date = (self.delivery.as_ref())
+            .is_some_and(|it| it.submission().date.is_some() || it.fate().is_some());
+        let date = match !has_date && self.reading().is_some() {
             true => station.status()?.resend.ok_or_else(no_clock)?.date,
             false => None,
         };
         match self.delivery() {
-            Some(it) if it.receipt().is_none() && it.submission().unanswered.is_some() => {}
+            Some(it)
+                if it.receipt().is_none()
+                    && it.submission().unanswered.is_some()
+                    && date.is_none() => {}
             Some(it) if leapt.is_some() => it.was_noted(&sent(since, leapt), true),
             Some(it) => it.may_have_been_sent(&sent(since, date)),
             None => self.order.1 = self.order.1.or(given.and(last_given.max(given))),
@@ -382,7 +540,19 @@ impl Request {
     }
 
     pub fn answer(&self) -> Answer {
-        self.answer_with(self.news.clone(), self.is_over || self.is_stranded())
+        self.answer_with(self.news.clone(), self.is_final())
+    }
+
+    pub fn is_final(&self) -> bool {
+        let awaits_repeat = self
+            .asked_at
+            .is_some_and(|it| it.elapsed() < REPEAT_PATIENCE);
+        self.is_over && !awaits_repeat || self.is_stranded()
+    }
+
+    /// Whether its answer is still the one that was `told`.
+    pub fn was_told(&self, (news, is_final): &(Value, bool)) -> bool {
+        self.news == *news && self.is_final() == *is_final
     }
 
     /// Whether it is open at hardware that is shut out. It goes on only if an epoch takes that back.
@@ -397,7 +567,7 @@ impl Request {
     fn submission(&self) -> Option<&Submission> {
         match &self.body {
             Body::Input(submission) => Some(submission),
-            Body::Order(_) => None,
+            Body::Order(_) | Body::Total(_) => None,
         }
     }
 
@@ -446,7 +616,13 @@ impl Request {
 
     /// Whether its next step is to be sent, and not to be asked after.
     pub fn is_unsent(&self) -> bool {
-        self.order.0.is_none() && self.delivery.as_ref().and_then(Delivery::receipt).is_none()
+        match self.kind {
+            Kind::Total => self.news["fate"] == "queued",
+            _ => {
+                self.order.0.is_none()
+                    && self.delivery.as_ref().and_then(Delivery::receipt).is_none()
+            }
+        }
     }
 
     /// A reading that is about to be sent, as it stands if the gateway dies before it saves the answer.
@@ -471,6 +647,7 @@ impl Request {
         let news = match self.body.clone() {
             Body::Input(_) => self.advance_input(station, wait),
             Body::Order(order) => self.advance_order(order, station, wait),
+            Body::Total(total) => advance_total(&total, station, wait),
         };
         (self.news, self.is_over) = match news {
             Err(Error::Refused(it)) if it.error == "underflow" && may_grow() => {
@@ -491,6 +668,13 @@ impl Request {
             }
             news => news?.unwrap_or((json!({"fate": "queued"}), false)),
         };
+        let receipt = self.delivery.as_ref().and_then(Delivery::receipt);
+        if receipt.is_some_and(|it| it.number.is_some()) || self.news["fate"] == "refused" {
+            self.undated_at = None;
+        } else if self.undated_at.is_some() && self.is_over && self.news["fate"] == "unknown" {
+            let why = "the rover and its gateway have lost keys, so an input with no date may be a repeat. Send it again with the `resend` that keys/date had before its first sending, or send a `total`";
+            self.end_unless_repeated(UNDATED, why);
+        }
         Ok(())
     }
 
@@ -506,13 +690,35 @@ impl Request {
         let (id, given) = self.order;
         let report = match id {
             Some(id) => station.wait_for_order(id, wait)?,
-            None => station.offer_order(&mut NewOrder { given, ..order })?,
+            None => station.offer_order(&mut NewOrder {
+                given,
+                place: self.order_place,
+                withdrawn: self.is_withdrawn,
+                ..order
+            })?,
         };
         let is_held = report.status != OrderStatus::NoRecord;
         self.order = (is_held.then_some(report.id), given.or(report.given));
+        self.order_place = self
+            .order_place
+            .or(report.place.filter(|_| report.given == self.order.1));
+        self.is_withdrawn |= report.status == OrderStatus::Withdrawing;
         let mut news = json!(report);
         news["fate"] = json!(news.as_object_mut().and_then(|it| it.remove("status")));
         Ok(is_held.then_some((news, report.status.is_over())))
+    }
+}
+
+/// A total is followed by sending it again.
+fn advance_total(total: &Total, station: &Client, wait: Duration) -> News {
+    match station.send_total(total, wait) {
+        Ok(report) => Ok(Some((json!(report), report.fate == TotalFate::Counted))),
+        Err(Error::Refused(it)) if !it.retry && it.error != DAMAGED => {
+            let mut news = json!(it);
+            news["fate"] = "refused".into();
+            Ok(Some((news, true)))
+        }
+        Err(error) => Err(error),
     }
 }
 

@@ -3,19 +3,20 @@
 //! A request is on the disk before the broker is told that it arrived. It stays open until the
 //! broker has its last answer, and its key is kept for good, so no repeat reaches the station.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_client::{Error, Run, StationId, Status};
+use quiet_mesh_core::Receipt;
 use serde_json::{Value, json};
 
-use crate::keys::Keys;
 use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::view::Part;
-use crate::{Gateway, ROVER, archive};
+use crate::{Gateway, ROVER, archive, old_keys};
 
 /// A fate can change while the status stays, as when a slow disk saves an outcome.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -28,15 +29,17 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// A station that is shut out says so only to one who waits. A pass does for one request of each kind.
 const MOMENT: Duration = Duration::from_millis(1);
 
-const UNGREETED: &str = "the gateway's state may be a backup, so it sends nothing until its broker (--mqtt) has said what was refused or withdrawn";
+/// A date names the last waiting reading of so many fields.
+const WAITING_READINGS: usize = 8;
+
+/// The name in the store of how many requests it has taken.
+const TAKEN: &str = "taken";
 
 pub(crate) struct Requests {
     store: Arc<Store>,
     /// By place. The store has the same, under `open/`.
     open: Mutex<BTreeMap<u64, Request>>,
-    /// By name, the errors with which a later state of the store has ended requests that are open here.
-    /// Only the broker knows them, so nothing is sent until it has been heard.
-    refusals: OnceLock<HashMap<String, &'static str>>,
+    taken: AtomicU64,
 }
 
 fn name(shelf: &str, request: &Request) -> String {
@@ -48,22 +51,24 @@ impl Requests {
         let requests = Requests {
             store: store.clone(),
             open: Mutex::default(),
-            refusals: OnceLock::new(),
+            taken: store.get::<u64>(TAKEN)?.unwrap_or(0).into(),
         };
         let (fleet, _): (String, StationId) = store.get(ROVER)?.unwrap_or_default();
         let mut changed = Vec::new();
-        let keys = Keys::load(&store, fleet, BTreeMap::new())?;
         let after_commit = archive::last_commit(&store)?.map_or(0, |it| it + 1);
         for mut request in store.under::<Request>("open/")? {
             request.load();
             if request.since.is_none() {
                 // The releases that saved no date saved each sending before they made it.
-                let mut since = keys.since(&request).unwrap_or_default();
+                let mut since = old_keys::since(&store, &fleet, &request)?.unwrap_or_default();
                 if request.has_no_sending() || request.kind == Kind::Order {
                     since.run = since.run.max(after_commit);
                 }
                 request.since = Some(since);
                 changed.push(request.clone());
+            }
+            if request.is_unsent() && !request.is_over {
+                requests.recall_refusal(&fleet, &mut request)?;
             }
             requests.lock().insert(request.place, request);
         }
@@ -71,13 +76,26 @@ impl Requests {
         Ok(requests)
     }
 
-    /// These `keys` have come with the broker's greeting.
-    pub fn recall_refusals(&self, keys: &Keys) {
-        self.refusals.get_or_init(|| {
-            let open = self.lock();
-            let refusal = |it| Some((name("open", it), keys.refusal(it)?));
-            HashMap::from_iter(open.values().filter_map(refusal))
-        });
+    /// Ends a `request` whose key an earlier release has refused.
+    pub fn recall_refusal(&self, fleet: &str, request: &mut Request) -> Result<()> {
+        old_keys::refusal(&self.store, fleet, request)?.inspect(|it| request.refuse_again(it));
+        Ok(())
+    }
+
+    pub fn taken(&self) -> u64 {
+        self.taken.load(Relaxed)
+    }
+
+    /// The [digest](Request::digest) of each field's last reading, if the station has yet to take that.
+    pub fn waiting_readings(&self) -> Vec<String> {
+        let (open, mut fields) = (self.lock(), BTreeSet::new());
+        let last =
+            (open.values().rev()).filter(|it| it.reading().is_some_and(|it| fields.insert(it)));
+        let waiting = last.filter(|it| it.is_unsent() && !it.is_over);
+        waiting
+            .take(WAITING_READINGS)
+            .map(Request::digest)
+            .collect()
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Request>> {
@@ -90,16 +108,25 @@ impl Requests {
         Ok(find("open")?.or(find("closed")?))
     }
 
-    /// Opens `new` requests, in one write.
-    pub fn take(&self, mut new: Vec<Request>, keys: &mut Keys) -> Result<()> {
+    /// Opens `new` requests, in one write. One that mends an open request keeps the place of that.
+    pub fn take(&self, mut new: Vec<Request>) -> Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
         let mut open = self.lock();
-        let next = open.last_key_value().map_or(0, |it| it.0 + 1);
-        (next..)
-            .zip(&mut new)
-            .for_each(|(place, it)| it.place = place);
+        let mut next = open.last_key_value().map_or(0, |it| it.0 + 1)..;
+        for request in &mut new {
+            match open.get(&request.place) {
+                Some(old) if (old.kind, &old.key) == (request.kind, &request.key) => {
+                    request.edition = old.edition + 1;
+                }
+                _ => request.place = next.next().expect("the range has no end"),
+            }
+        }
+        let taken = self.taken() + new.len() as u64;
         let entries = new.iter().map(|it| (name("open", it), json!(it)));
-        self.store
-            .change(entries.chain([keys.have_arrived(&new)]))?;
+        (self.store).change(entries.chain([(TAKEN.into(), json!(taken))]))?;
+        self.taken.store(taken, Relaxed);
         open.extend(new.into_iter().map(|it| (it.place, it)));
         Ok(())
     }
@@ -117,11 +144,47 @@ impl Requests {
         }))
     }
 
+    /// Leaves out a request that a repeat has mended meanwhile.
     fn save(&self, changed: &mut Vec<Request>) -> Result<()> {
+        let mut open = self.lock();
+        changed.retain(|it| {
+            open.get(&it.place)
+                .is_some_and(|now| now.edition == it.edition)
+        });
         if !changed.is_empty() {
             (self.store).change(changed.iter().map(|it| (name("open", it), json!(it))))?;
-            (self.lock()).extend(changed.drain(..).map(|it| (it.place, it)));
+            open.extend(changed.drain(..).map(|it| (it.place, it)));
         }
+        Ok(())
+    }
+
+    /// Copies the station's new keys. At a start they also show whether a later state of the store may have
+    /// had a correction refused, which the inputs since would now let through.
+    fn compare_keys(&self, gateway: &Gateway, status: &Status) -> Result<()> {
+        let Some(mut listing) = gateway.keys.list(&gateway.station, status)? else {
+            return Ok(());
+        };
+        let is_first = !gateway.keys.is_compared();
+        let (mut open, mut ended) = (self.lock(), Vec::new());
+        for request in open.values().filter(|it| it.kind == Kind::Input) {
+            // What is left once those ahead of it are removed has overtaken it.
+            let was_taken = listing.digests.remove(&request.digest());
+            if is_first
+                && request.may_have_been_refused()
+                && !was_taken
+                // No input makes room for a correction of a closed season.
+                && !request.is_from_before(status.season)
+                && !listing.digests.is_empty()
+                && !request.is_covered_by(open.range(..request.place).map(|it| it.1))
+            {
+                let mut request = request.clone();
+                request.ask_for_repeat();
+                ended.push(request);
+            }
+        }
+        let changes = ended.iter().map(|it| (name("open", it), json!(it)));
+        gateway.keys.copy(&listing, changes.collect())?;
+        open.extend(ended.into_iter().map(|it| (it.place, it)));
         Ok(())
     }
 
@@ -148,7 +211,6 @@ impl Requests {
         status: &Status,
         asks: bool,
     ) -> Result<(bool, Option<String>)> {
-        let (refusals, mut awaits_broker) = (self.refusals.get(), false);
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
@@ -160,37 +222,33 @@ impl Requests {
             };
             // None overtakes one of its kind that the station has yet to take. A long queue takes
             // turns with the asking.
-            if was_unsent
+            let must_wait = was_unsent
                 && (held_up.contains(&kind)
-                    || has_moved && first_sent.get_or_insert_with(Instant::now).elapsed() > PAUSE)
-            {
+                    || has_moved && first_sent.get_or_insert_with(Instant::now).elapsed() > PAUSE);
+            let is_late = was_unsent && self.lock()[&place].is_late_correction(status);
+            if must_wait && !is_late {
                 continue;
             }
             let mut request = self.lock()[&place].clone();
+            let mut saved = request.clone();
+            // What covers it may be counted before its turn comes.
+            if is_late {
+                self.save(&mut changed)?;
+                let now = gateway.status()?.resend.and_then(|it| it.date);
+                request.follow(self.lock().range(..place).map(|it| it.1), now);
+            }
+            if must_wait || request.may_have_been_refused() && !gateway.keys.is_compared() {
+                held_up.extend((!must_wait).then_some(kind));
+                changed.extend((request != saved).then_some(request));
+                continue;
+            }
             if self.yields(&request) {
                 continue;
             }
-            let mut saved = request.clone();
             let station = match kind {
-                Kind::Input => &gateway.station,
+                Kind::Input | Kind::Total => &gateway.station,
                 Kind::Order => &gateway.for_orders,
             };
-            if was_unsent {
-                let Some(refusals) = refusals else {
-                    awaits_broker = true;
-                    held_up.push(kind);
-                    continue;
-                };
-                if let Some(error) = refusals.get(&name("open", &request)) {
-                    request.refuse_again(error);
-                    changed.push(request);
-                    continue;
-                }
-                if request.is_late_correction(status) {
-                    self.save(&mut changed)?;
-                    request.follow(self.lock().range(..place).map(|it| it.1));
-                }
-            }
             let last_given = (was_unsent && kind == Kind::Order).then(|| {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1).chain(&changed);
@@ -225,7 +283,8 @@ impl Requests {
             trouble = error.or(trouble);
             // A lost correction waits for the input that it corrects, which may come after it.
             let awaits_input = request.is_correction() && request.is_lost();
-            if request.is_unsent() && !request.is_over && !awaits_input {
+            // Totals can come in any order.
+            if request.is_unsent() && !request.is_over && !awaits_input && kind != Kind::Total {
                 held_up.push(request.kind);
             }
             changed.extend((request != saved).then_some(request));
@@ -234,11 +293,7 @@ impl Requests {
             }
         }
         self.save(&mut changed)?;
-        let trouble = trouble.map(|it| it.to_string());
-        Ok((
-            has_moved,
-            trouble.or(awaits_broker.then(|| UNGREETED.into())),
-        ))
+        Ok((has_moved, trouble.map(|it| it.to_string())))
     }
 }
 
@@ -250,8 +305,12 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
     let (mut asked_in, mut ask_at) = (None, Instant::now());
     loop {
         let (mut has_moved, mut trouble) = (false, None);
-        if gateway.requests.lock().values().any(|it| !it.is_over) {
-            let it = gateway.status()?;
+        let has_requests = gateway.requests.lock().values().any(|it| !it.is_over);
+        let now = gateway.dates().latest().map(Receipt::since);
+        let status = (has_requests || gateway.keys.is_behind(now)).then(|| gateway.status());
+        // With nothing to send, a station that is off holds nothing up.
+        if let Some(it) = status.filter(|it| has_requests || it.is_ok()).transpose()? {
+            gateway.requests.compare_keys(gateway, &it)?;
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
             let began = Instant::now();
             let asks = asked_in != state || began > ask_at;

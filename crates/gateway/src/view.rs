@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::loss::{LOSSES, Losses};
+use crate::senders::{SENDERS, Senders};
 use crate::store::Store;
-use crate::{Gateway, archive};
+use crate::{Gateway, HUNG, archive};
 
 /// The name in the store of what the station last said of the fleet.
 const LAST_WORD: &str = "view";
@@ -47,6 +48,7 @@ pub(crate) struct View {
     /// The runs that have aborted since the last with a result.
     pub aborted: BTreeSet<Run>,
     pub losses: Losses,
+    pub senders: Senders,
     /// Each part that has been tried, with what is wrong with it.
     parts: BTreeMap<Part, Option<String>>,
 }
@@ -81,6 +83,7 @@ impl View {
         (view.roster, view.rows, view.fence, view.batteries) =
             store.get(LAST_WORD)?.unwrap_or_default();
         view.losses = store.get(LOSSES)?.unwrap_or_default();
+        view.senders = store.get(SENDERS)?.unwrap_or_default();
         for from in (0..archive::end(store)?.0).step_by(BATCH) {
             let reports = archive::read(store, from, BATCH)?;
             reports.iter().for_each(|it| view.note(it));
@@ -119,7 +122,10 @@ impl View {
     pub fn alarms(&self) -> Vec<String> {
         let of_station = self.status.iter().flat_map(|it| &it.alarms);
         let lasting = self.parts.values().flatten().chain(of_station).cloned();
-        lasting.chain(self.losses.alarms()).collect()
+        (lasting
+            .chain(self.losses.alarms())
+            .chain(self.senders.alarms()))
+        .collect()
     }
 
     /// A run with no members has a sum of 0, which says nothing of the tallies. It is no census.
@@ -207,7 +213,7 @@ impl View {
 
 /// Keeps the view and the archive up to date, until the station fails.
 pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
-    let (station, store) = (&gateway.station, &gateway.store);
+    let (station, store) = (&gateway.station.clone().with_timeout(HUNG), &gateway.store);
     let (mut events, mut has_news) = (station.run_events(&archive::end(store)?.1)?, true);
     loop {
         let status = gateway.status()?;
@@ -251,7 +257,8 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
             store.set(LAST_WORD, &last_word)?;
         }
         let mut view = gateway.view();
-        view.edition += u64::from(view.losses.expire(Timestamp::now()));
+        let now = Timestamp::now();
+        view.edition += u64::from(view.losses.expire(now) | view.senders.expire(now));
         drop(view);
         let (mut reports, mut wait) = (Vec::new(), Duration::from_secs(1));
         while reports.len() < BATCH

@@ -3,17 +3,22 @@
 //! A message is acknowledged only once it is on the disk. Under 3.1.1 the broker chooses how many may
 //! wait for that, often 20, and drops what overflows its queue behind them. Under 5 the client chooses.
 
+use std::io::ErrorKind;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Timestamp;
 use rumqttc::v5::mqttbytes::{self as bytes5, v5 as packet5};
-use rumqttc::{NetworkOptions, QoS, v5};
+use rumqttc::{NetworkOptions, QoS, Transport, v5};
 use tokio::sync::oneshot;
 
-use crate::link::Broker;
+use crate::store::Fatal;
 use crate::{request, tls};
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -33,16 +38,58 @@ const WAITING_PACKETS: usize = 64;
 /// The reason code `Packet too large`, which Mosquitto also puts in a PUBACK.
 const TOO_LARGE: u8 = 0x95;
 
-/// A delay that only the broker's own stop ends.
-const UNTIL_STOP_S: u32 = 1 << 28;
+/// How to reach a broker, and what outlasts a connection to it.
+pub(crate) struct Broker {
+    /// As the user gave it: an IPv6 address has its brackets.
+    pub host: String,
+    pub port: u16,
+    pub prefix: String,
+    pub login: Option<(String, String)>,
+    pub transport: Transport,
+    /// Names this process in its dates.
+    pub process: String,
+    pub dates_sent: AtomicU64,
+    /// They keep the rover's other gateways from it: one by its address, and one by `process`.
+    pub locks: OnceLock<[UnixDatagram; 2]>,
+    /// The latest epoch in which other hardware is known to have had the station's id.
+    pub rival_epoch: AtomicU32,
+    /// The dates that lay behind a gap. Unless the next connection brings them, the gap was an overflow.
+    pub owed_dates: Mutex<Vec<u64>>,
+    /// How many requests have come since a connection last caught up.
+    pub backlog: AtomicUsize,
+    /// The shortest payload for which it has ended a connection.
+    pub too_large: AtomicUsize,
+    /// Whether it has yet to answer the last subscription that the gateway can do without.
+    pub owes_answer: AtomicBool,
+}
 
-/// What a connection is for, which decides when the broker publishes its last will.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Purpose {
-    /// When the connection ends, and retained. The broker keeps the subscriptions.
-    Session,
-    /// When the broker stops in good order, unless the id has connected again. Under 3.1.1 it has none.
-    Knock,
+impl Broker {
+    fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
+
+    /// Fails while the station, which is in `epoch`, may have been replaced. Both machines' gateways would
+    /// take the session from each other, and this one would refuse inputs that the other can count.
+    pub fn give_way(&self, epoch: u32) -> Result<()> {
+        let rival = self.rival_epoch.load(Relaxed);
+        ensure!(
+            rival <= epoch,
+            "it is left to the hardware that had this station's id in epoch {rival}, until this station reaches that"
+        );
+        Ok(())
+    }
+}
+
+/// A broker gives a session to whoever comes last. A rover's gateways are all on its machine, so a
+/// socket's name there keeps the second away, and goes with its process.
+pub(crate) fn lock(name: &str) -> Result<UnixDatagram> {
+    let name = blake3::hash(name.as_bytes());
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name.as_bytes())?) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => bail!(Fatal(
+            "another gateway of this rover uses that broker: stop it, or give another --mqtt-prefix".into()
+        )),
+        bound => Ok(bound?),
+    }
 }
 
 /// A last will's topic and payload.
@@ -51,8 +98,12 @@ type Will<'a> = (&'a str, &'a str);
 pub(crate) struct Message {
     pub topic: String,
     pub payload: Vec<u8>,
-    /// Whether the broker had retained it, and gives it to a new subscription.
-    pub is_replay: bool,
+    /// Whether the broker had retained it for a new subscription, or [passes on](Wire::subscribe_with_retain_flag) its flag.
+    pub is_retained: bool,
+    /// Whether it came before this connection had subscribed to anything.
+    pub was_queued: bool,
+    /// Whether it is one of this connection's own that has come back.
+    pub is_echo: bool,
     /// What to acknowledge, at QoS 1.
     pub id: Option<u16>,
     /// When it came.
@@ -100,11 +151,9 @@ pub(crate) struct Wire {
 
 impl Wire {
     /// Connects as the client `id`.
-    pub fn open(broker: &Broker, id: &str, purpose: Purpose, will: Will) -> Result<(Self, Terms)> {
-        match Self::dial_5(broker, id, purpose, will).accepted() {
-            Err(error) if error.is::<Unintelligible>() => {
-                Self::dial_3(broker, id, purpose, will).accepted()
-            }
+    pub fn open(broker: &Broker, id: &str, will: Will) -> Result<(Self, Terms)> {
+        match Self::dial_5(broker, id, will).accepted() {
+            Err(error) if error.is::<Unintelligible>() => Self::dial_3(broker, id, will).accepted(),
             answer => answer,
         }
         .map_err(tls::explain)
@@ -122,7 +171,7 @@ impl Wire {
         }
     }
 
-    fn dial_5(broker: &Broker, id: &str, purpose: Purpose, (topic, words): Will) -> Self {
+    fn dial_5(broker: &Broker, id: &str, (topic, words): Will) -> Self {
         let mut options = v5::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
@@ -134,17 +183,8 @@ impl Wire {
             .set_keep_alive(PATIENCE / 2)
             .set_receive_maximum(Some(MAX_UNACKNOWLEDGED))
             .set_max_packet_size(Some(MAX_PACKET_BYTES));
-        let delay = (purpose == Purpose::Knock).then(|| packet5::LastWillProperties {
-            delay_interval: Some(UNTIL_STOP_S),
-            payload_format_indicator: None,
-            message_expiry_interval: None,
-            content_type: None,
-            response_topic: None,
-            correlation_data: None,
-            user_properties: Vec::new(),
-        });
-        let (qos, retain) = (bytes5::QoS::AtLeastOnce, purpose == Purpose::Session);
-        options.set_last_will(packet5::LastWill::new(topic, words, qos, retain, delay));
+        let qos = bytes5::QoS::AtLeastOnce;
+        options.set_last_will(packet5::LastWill::new(topic, words, qos, true, None));
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
         }
@@ -159,7 +199,7 @@ impl Wire {
         })
     }
 
-    fn dial_3(broker: &Broker, id: &str, purpose: Purpose, (topic, words): Will) -> Self {
+    fn dial_3(broker: &Broker, id: &str, (topic, words): Will) -> Self {
         let mut options = rumqttc::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
@@ -167,10 +207,7 @@ impl Wire {
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_max_packet_size(MAX_OLD_PACKET_BYTES, MAX_OLD_PACKET_BYTES);
-        if purpose != Purpose::Knock {
-            let (qos, retain) = (QoS::AtLeastOnce, purpose == Purpose::Session);
-            options.set_last_will(rumqttc::LastWill::new(topic, words, qos, retain));
-        }
+        options.set_last_will(rumqttc::LastWill::new(topic, words, QoS::AtLeastOnce, true));
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
         }
@@ -222,6 +259,16 @@ impl Wire {
             }
             (Client::New(it), _) => drop(it.subscribe(topic, bytes5::QoS::AtLeastOnce)),
             (Client::Old(it), _) => drop(it.subscribe(topic, qos)),
+        }
+    }
+
+    /// Subscribes at QoS 1, with Retain As Published if it speaks MQTT 5.
+    pub fn subscribe_with_retain_flag(&self, topic: &str) {
+        let mut filter = packet5::Filter::new(topic, bytes5::QoS::AtLeastOnce);
+        filter.preserve_retain = true;
+        match &self.client {
+            Client::New(it) => drop(it.subscribe_many([filter])),
+            Client::Old(_) => self.subscribe(topic, QoS::AtLeastOnce),
         }
     }
 
@@ -277,7 +324,7 @@ async fn pump(
 }
 
 /// Of a request that is too long, it keeps only enough to show that.
-fn message(topic: String, payload: &[u8], is_replay: bool, id: u16) -> Heard {
+fn message(topic: String, payload: &[u8], is_retained: bool, id: u16) -> Heard {
     let len = match topic.ends_with("/input") || topic.ends_with("/order") {
         true => payload.len().min(request::MAX_BYTES + 1),
         false => payload.len(),
@@ -285,7 +332,9 @@ fn message(topic: String, payload: &[u8], is_replay: bool, id: u16) -> Heard {
     Heard::Message(Message {
         topic,
         payload: payload[..len].to_vec(),
-        is_replay,
+        is_retained,
+        was_queued: false,
+        is_echo: false,
         id: Some(id).filter(|&it| it != 0),
         at: Timestamp::now(),
     })

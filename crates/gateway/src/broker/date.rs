@@ -1,86 +1,244 @@
-//! The fleet's time, as the broker retains it. A sender notes it beside each key, and a gateway that
-//! has lost its state dates its backlog by it.
+//! The fleet's time, which the gateway publishes for senders to date their messages with.
+//!
+//! It comes back through the same queue as their messages. So what follows it there was published after it.
 
-use anyhow::Result;
-use quiet_mesh_core::{Receipt, Resend, Run, Stamp};
+use std::collections::VecDeque;
+use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use quiet_mesh_core::{Receipt, Run, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Session;
-use crate::request::sent;
+use crate::loss::Loss;
+use crate::wire::{Message, lock};
 
-/// Every access list that allows the keys allows this.
-const TOPIC: &str = "keys/date";
+pub(super) const TOPIC: &str = "keys/date";
+
+/// How long a date may be away before another follows it.
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// So many in a row that stay away from an idle queue show that the broker drops the topic.
+const TRIES: usize = 3;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Resend {
+    fleet: String,
+    unanswered: Run,
+    epoch: u32,
+    date: Receipt,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    after: Vec<String>,
+    gateway: String,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Date {
     fleet: String,
-    /// The next run when a gateway last had all that the broker held for it.
-    heard: Run,
     /// What a message that is first sent now carries whenever it is sent again.
     resend: Resend,
-    /// The latest runs, each with the seconds for which no earlier one had been the next when this was
-    /// published. A sender that has waited for the broker dates its wait by that, with no shared clock.
-    #[serde(default)]
+    /// Whether an input with a new key and no date may end `unknown`.
+    needs_dates: bool,
+    /// Earlier runs, each with its age in seconds, and the same with whole dates.
     ages: Vec<(Run, u64)>,
+    dates: Vec<(Receipt, u64)>,
+    /// How many its process, the `gateway` of `resend`, had published before.
+    number: u64,
+    /// How many requests its state has taken.
+    taken: u64,
+    /// The epoch of its station's last commit.
+    tenure: Option<u32>,
 }
 
-impl Session<'_> {
+/// The dates of one connection.
+pub(super) struct Dating {
+    /// No message that comes now was published before this date. The store has it under the name `mark`.
+    pub heard: Receipt,
+    pub mark: String,
+    /// Whether a message that comes now may have waited since the last connection.
+    is_in_backlog: bool,
+    /// Whether a sender has asked for one, or the broker holds another.
+    pub is_due: bool,
+    last: Option<(Resend, u64)>,
+    published_at: Instant,
+    /// By number, those that have yet to come back.
+    away: VecDeque<(u64, Receipt)>,
+    /// How many of those found no request ahead of them.
+    pub idle_tries: usize,
+    /// Whether the broker has dropped other topics since the last came back.
+    pub may_be_denied: bool,
+}
+
+impl Dating {
+    pub fn new(heard: Receipt, mark: String) -> Self {
+        Dating {
+            heard,
+            mark,
+            is_in_backlog: true,
+            is_due: true,
+            last: None,
+            published_at: Instant::now(),
+            away: VecDeque::new(),
+            idle_tries: 0,
+            may_be_denied: false,
+        }
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_in_backlog && !self.is_dropped()
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.idle_tries >= TRIES
+    }
+}
+
+impl<'a> Session<'a> {
     /// The latest time that is known to have come. No wrong clock can have put a committed run too late.
     pub(super) fn now(&self) -> Stamp {
-        let told = *self.gateway.now();
+        let heard = self.dating.heard.since();
+        let told = self.gateway.dates().latest().map_or(heard, Receipt::since);
         // A result that the broker has retained may be another fleet's, and proves nothing.
         let committed = self.results.newest.iter().map(|it| it.run + 1);
         Stamp {
-            epoch: if told == Stamp::default() {
-                self.heard.epoch
-            } else {
-                told.epoch
-            },
-            run: committed.fold(told.run.max(self.heard.run), Run::max),
+            epoch: told.epoch,
+            run: committed.fold(told.run.max(heard.run), Run::max),
         }
     }
 
-    pub(super) fn note_heard(&mut self) -> Result<()> {
-        self.heard = self.now();
-        self.gateway.store.set(&self.heard_mark, &self.heard)
-    }
-
-    /// Takes the run of the date that came with the greeting. Its epoch may be other hardware's.
-    pub(super) fn recall_date(&mut self) {
-        let topic = self.topic(TOPIC);
-        let kept = (self.link.inbox.iter()).rfind(|it| it.is_replay && it.topic == topic);
-        if let Some(date) = kept.and_then(|it| serde_json::from_slice::<Date>(&it.payload).ok())
-            && date.fleet == self.fleet_id
-            && (self.gateway.reading()).is_none_or(|it| date.heard <= it.next_run)
-        {
-            self.heard.run = self.heard.run.max(date.heard);
-        }
-    }
-
-    pub(super) fn publish_date(&mut self) -> Result<()> {
-        if !self.probes.is_in_backlog() && self.gateway.now().run > 0 && self.heard != self.now() {
-            self.note_heard()?;
-        }
+    /// The station's own date if that is of now, since it also names the season.
+    pub(super) fn date(&self) -> Receipt {
         let now = self.now();
-        let mut told = self.gateway.date().clone().filter(|it| it.since() == now);
-        // A leap holds only if every sending carries it, and the first carries nothing.
-        told.iter_mut().for_each(Receipt::forget_leap);
-        // The ages alone are no reason to publish it again.
-        let past = self.gateway.past().clone();
-        if !past
-            .iter()
-            .map(|it| it.0)
-            .eq(self.ages.iter().map(|it| it.0))
-        {
-            self.ages = Vec::from_iter(past.iter().map(|it| (it.0, it.1.elapsed().as_secs())));
+        let told = self.gateway.dates().latest().cloned();
+        (told.filter(|it| it.since() == now)).unwrap_or(Receipt::sent(now))
+    }
+
+    pub(super) fn note_heard(&mut self, date: Receipt) -> Result<()> {
+        if self.dating.heard != date {
+            self.gateway.store.set(&self.dating.mark, &date)?;
+            self.dating.heard = date;
         }
-        let date = Date {
-            ages: self.ages.clone(),
-            fleet: self.fleet_id.clone(),
-            heard: self.heard.run,
-            resend: sent(now, told.or(Some(Receipt::sent(now)))),
+        Ok(())
+    }
+
+    /// Learns from the last gateway's date whether this one should give way, or raise an alarm.
+    /// Nothing that is counted depends on that.
+    pub(super) fn heed_rival(&mut self, message: &Message) -> Result<()> {
+        let broker = self.link.broker;
+        if let Ok(date) = serde_json::from_slice::<Date>(&message.payload)
+            && date.resend.gateway != broker.process
+            && date.fleet == self.fleet_id
+        {
+            if message.is_retained {
+                // Another name of the same broker gets past the first lock.
+                lock(&date.resend.gateway)?;
+            }
+            (broker.rival_epoch).fetch_max(date.tenure.unwrap_or(0), Relaxed);
+            broker.give_way(self.now().epoch)?;
+            if self.dating.is_in_backlog && date.taken > self.gateway.requests.taken() {
+                self.gateway.note_loss(Loss::State)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a message on the date's topic, in its turn among the requests.
+    pub(super) fn hear_date(&mut self, message: &Message) -> Result<()> {
+        let date = serde_json::from_slice::<Date>(&message.payload).ok();
+        let own = date.filter(|it| it.resend.gateway == self.link.broker.process);
+        let mut owed = self.owed_dates();
+        owed.retain(|&it| own.as_ref().is_none_or(|own| own.number != it));
+        let away = &mut self.dating.away;
+        let place = own.and_then(|own| away.iter().position(|it| it.0 == own.number));
+        let Some(overtaken) = place.filter(|_| message.id.is_some()) else {
+            self.dating.is_due |= away.is_empty() && !self.was_last_date(message);
+            return Ok(());
         };
-        self.say(self.topic(TOPIC), json!(date))
+        let (_, date) = away.drain(..=overtaken).next_back().expect("it is away");
+        let may_be_denied =
+            std::mem::take(&mut self.dating.may_be_denied) || self.dating.is_dropped();
+        if overtaken + owed.drain(..).count() > 0 && !may_be_denied {
+            self.gateway.note_loss(Loss::Queue)?;
+        }
+        (self.dating.is_in_backlog, self.dating.idle_tries) = (false, 0);
+        self.note_heard(date)
+    }
+
+    fn owed_dates(&self) -> MutexGuard<'a, Vec<u64>> {
+        (self.link.broker.owed_dates.lock()).expect("a panic ends the gateway")
+    }
+
+    /// Ends a connection from which the broker has left out messages.
+    pub(super) fn check_for_gap(&self) -> Result<()> {
+        if self.link.has_gap && !self.dating.is_dropped() {
+            self.owed_dates()
+                .extend(self.dating.away.iter().map(|it| it.0));
+        }
+        ensure!(
+            !self.link.has_gap,
+            "it has left out messages, which the next connection brings"
+        );
+        Ok(())
+    }
+
+    /// Whether it is a second copy of the last. If another gateway insists on its own, they take slow turns.
+    fn was_last_date(&self, message: &Message) -> bool {
+        let (broker, date) = (
+            self.link.broker,
+            serde_json::from_slice::<Date>(&message.payload),
+        );
+        date.is_ok_and(|it| match it.resend.gateway == broker.process {
+            true => it.number + 1 == broker.dates_sent.load(Relaxed),
+            false => {
+                self.dating.published_at.elapsed() < PAUSE
+                    && it.taken > self.gateway.requests.taken()
+            }
+        })
+    }
+
+    /// Publishes the date if it has changed or is asked for, or if the last has not come back.
+    pub(super) fn publish_date(&mut self) -> Result<()> {
+        let (date, requests) = (self.date(), &self.gateway.requests);
+        let resend = Resend {
+            fleet: self.fleet_id.clone(),
+            unanswered: date.since().run,
+            epoch: date.since().epoch,
+            date: date.clone(),
+            after: requests.waiting_readings(),
+            gateway: self.link.broker.process.clone(),
+        };
+        let (news, dating) = (Some((resend.clone(), requests.taken())), &mut self.dating);
+        let is_late = !dating.away.is_empty() && dating.published_at.elapsed() > PAUSE;
+        if !(std::mem::take(&mut dating.is_due) || is_late || dating.last != news) {
+            return Ok(());
+        }
+        if dating.is_dropped() {
+            dating.away.truncate(TRIES);
+        }
+        let (broker, dates) = (self.link.broker, self.gateway.dates().ages());
+        let number = broker.dates_sent.fetch_add(1, Relaxed);
+        dating.away.push_back((number, date));
+        dating.idle_tries += usize::from(is_late);
+        (dating.last, dating.published_at) = (news, Instant::now());
+        let view = self.gateway.view();
+        let tenure = (view.status.as_ref()).and_then(|it| Some(it.last_commit.as_ref()?.epoch));
+        drop(view);
+        let date = Date {
+            fleet: self.fleet_id.clone(),
+            resend,
+            needs_dates: self.gateway.keys.doubt().is_some(),
+            ages: dates
+                .iter()
+                .map(|(it, age)| (it.since().run, *age))
+                .collect(),
+            dates,
+            number,
+            taken: requests.taken(),
+            tenure,
+        };
+        (self.link).send_if_room((self.topic(TOPIC), json!(date).to_string().into()))
     }
 }

@@ -1,25 +1,27 @@
 //! One connection's session with the broker: its greeting, and the turns that its parts take.
+//!
+//! The broker only carries messages. It may drop them, or bring old ones back, and no key is kept there.
 
 mod date;
 mod inbound;
 mod outbound;
-mod vigil;
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use quiet_mesh_client::{RunReport, Timestamp};
-use quiet_mesh_core::{Run, Stamp};
+use quiet_mesh_core::{Receipt, Stamp};
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use self::vigil::Vigil;
-use crate::link::{Broker, Link};
+use self::date::Dating;
+use crate::link::Link;
 use crate::loss::Loss;
-use crate::probe::{Probes, lock};
 use crate::view::Part;
+use crate::wire::{Broker, lock};
 use crate::{Gateway, archive};
 
 /// How long subscribers get to come back to a broker that has forgotten them.
@@ -30,19 +32,11 @@ const IDLE: Duration = Duration::from_millis(100);
 struct Session<'a> {
     gateway: &'a Gateway,
     link: Link<'a>,
-    probes: Probes<'a>,
-    vigil: Vigil,
+    dating: Dating,
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
     fleet_id: String,
-    /// Whether no gateway of any fleet had used this station's topics before.
-    is_first: bool,
-    /// When the gateway last had all that the broker held for it, and the name of that in the store.
-    heard: Stamp,
-    /// Those of the date that it last published.
-    ages: Vec<(Run, u64)>,
-    heard_mark: String,
     /// The newest committed result that any gateway has published. This one's state may be a backup.
     published: Option<RunReport>,
     /// When that run was first heard of.
@@ -50,13 +44,18 @@ struct Session<'a> {
     /// The name in the store of `results`.
     mark: String,
     results: Results,
+    /// How far the broker has the archive under `runs/`.
+    next_run: usize,
     /// Whether this connection has published the newest result.
     has_retained: bool,
     /// Whether that crossed a newer one, whose gateway may since have gone.
     has_displaced: bool,
     /// What this connection has said of each topic of state, and of each open request.
     said: HashMap<String, Value>,
-    answered: HashMap<u64, Value>,
+    answered: HashMap<u64, (Value, bool)>,
+    /// The topics on which the broker has since had something else, and when any was last said again.
+    overwritten: HashSet<String>,
+    said_again_at: Option<Instant>,
     view_edition: Option<u64>,
 }
 
@@ -77,73 +76,75 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let Some((fleet, station)) = gateway.rover()? else {
         return Ok(());
     };
+    // `online` must be true from its first word on.
+    if gateway.view().is_up(Part::Station).is_none() {
+        return Ok(());
+    }
     let own = format!("{}/station/{station}", broker.prefix);
     // Every broker takes an id of 23 letters and digits.
     let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
-    let (id, probe_id) = (
-        format!("quietmesh{hash:.14}"),
-        format!("quietmesh{hash:.13}p"),
-    );
-    let [mark, heard_mark, vigil_mark] = ["result", "heard", "vigil"]
+    let id = format!("quietmesh{hash:.14}");
+    let [mark, heard_mark, old_heard_mark] = ["result", "heard-date", "heard"]
         .map(|it| format!("{it}/{}:{}/{}", broker.host, broker.port, broker.prefix));
-    if broker.lock.get().is_none() {
+    if broker.locks.get().is_none() {
         let host = broker.host.replace("localhost", "127.0.0.1");
-        _ = broker
-            .lock
-            .set(lock(&format!("{id} {host} {}", broker.port))?);
+        let by_address = lock(&format!("{id} {host} {}", broker.port))?;
+        _ = broker.locks.set([by_address, lock(&broker.process)?]);
     }
     let results: Results = gateway.store.get(&mark)?.unwrap_or_default();
+    // Up to 0.14.0 a store had only a stamp, and before that nothing but its results.
     let after_results = (results.newest.as_ref()).map(|it| Stamp {
         epoch: 0,
         run: it.run + 1,
     });
-    let noted = gateway.store.get(&heard_mark)?;
-    let (heard, has_probed) = (noted.or(after_results), noted.is_some());
-    // The station may be off.
-    let epoch = gateway.now().epoch.max(heard.unwrap_or_default().epoch);
-    broker.prober.give_way(epoch)?;
-    let resume = || Link::open(broker, &id, &format!("{own}/online"));
-    let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
-    probes.was_subscribed = has_probed;
+    let old_heard = gateway.store.get(&old_heard_mark)?.or(after_results);
+    let heard: Option<Receipt> = gateway.store.get(&heard_mark)?;
+    let is_upgraded = heard.is_none() && old_heard.is_some();
+    let heard = heard.or(old_heard.map(Receipt::sent));
+    let told = gateway.dates().latest().cloned().or(heard.clone());
+    broker.give_way(told.map_or(0, |it| it.since().epoch))?;
     let mut session = Session {
-        ages: Vec::new(),
-        vigil: Vigil::load(&gateway.store, vigil_mark, link.has_session)?,
         gateway,
-        probes,
-        link,
+        // It may come back with another limit on length.
+        link: (Link::open(broker, &id, &format!("{own}/online")))
+            .inspect_err(|_| broker.too_large.store(usize::MAX, Relaxed))?,
+        dating: Dating::new(heard.clone().unwrap_or(Receipt::unanswered(0)), heard_mark),
         fleet: &broker.prefix,
         own,
         fleet_id: fleet,
-        is_first: true,
-        heard: heard.unwrap_or_default(),
-        heard_mark,
         published: None,
         published_at: Timestamp::MAX,
         results,
         mark,
+        next_run: 0,
         has_retained: false,
         has_displaced: false,
         said: HashMap::new(),
         answered: HashMap::new(),
+        overwritten: HashSet::new(),
+        said_again_at: None,
         view_edition: None,
     };
     session.link.await_answer(&session.topic("online"))?;
+    match (session.link.has_session, heard.is_some()) {
+        (false, true) => gateway.note_loss(Loss::Session)?,
+        (true, false) => gateway.note_loss(Loss::State)?,
+        _ => {}
+    }
+    // Without a session, nothing has waited.
     if !session.link.has_session {
-        if heard.is_some() {
-            gateway.note_loss(Loss::Session)?;
-        }
-        session.note_heard()?;
+        session.dating.heard = session.date();
     }
     // The backlog comes before the answer, and so does not crowd out what the greeting asks for.
-    let queued = ["probe", "input", "order"].map(|it| session.topic(it));
-    session.link.subscribe(&queued, QoS::AtLeastOnce)?;
-    session.ask_for_uptime()?;
+    session.subscribe_to_requests(is_upgraded)?;
+    (gateway.store).set(&session.dating.mark, &session.dating.heard)?;
+    session.subscribe_to_dates_and_numbers()?;
     loop {
         session.publish_from_store()?;
     }
 }
 
-impl<'a> Session<'a> {
+impl Session<'_> {
     fn topic(&self, name: &str) -> String {
         format!("{}/{name}", self.own)
     }
@@ -153,76 +154,70 @@ impl<'a> Session<'a> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
         (self.said, self.answered) = Default::default();
-        self.vigil.note_will(&self.gateway.store, false)?;
-        let mut next_run = self.greet()?;
+        self.dating.is_due = true;
+        self.greet()?;
         self.gateway.ask_the_time()?;
-        (self.probes).heed_last(&self.link, &self.fleet_id, self.now().epoch)?;
-        self.recall_date();
-        self.said.insert(self.topic("online"), true.into());
-        let mut keys = self.keys()?;
-        self.gateway.requests.recall_refusals(&keys);
-        // A fleet with no session may be new here, and the keys another's.
-        if keys.forgotten > 0 && self.link.has_session {
-            self.gateway.note_loss(Loss::State)?;
-        }
-        self.share(&mut keys)?;
-        self.gateway.view().report(Part::Broker, None);
         while !self.link.is_mended {
-            self.take_messages(&mut keys)?;
-            self.judge_backlog()?;
-            self.publish_date()?;
-            self.test_reading()?;
-            let is_behind = self.publish_fates(&mut keys)?
-                | self.publish_results()?
-                | self.publish_runs(&mut next_run)?;
+            self.take_messages()?;
+            let has_caught_up = !self.dating.is_catching_up();
+            if has_caught_up {
+                self.link.broker.backlog.store(0, Relaxed);
+                self.gateway.view().report(Part::Broker, None);
+            }
+            let is_behind =
+                self.publish_fates()? | self.publish_results()? | self.publish_runs()?;
             self.publish_state()?;
             self.link.retest()?;
             self.link.confirm()?;
-            if self.link.has_gap {
-                self.probes.await_in_backlog();
-                bail!("it has left out messages, which the next connection brings");
-            }
-            let probes = self.probes.are_denied().then_some(&*self.probes.topic);
-            let dropped = Vec::from_iter(self.link.dropped().chain(probes)).join(", ");
+            self.check_for_gap()?;
+            self.dating.may_be_denied |= self.link.dropped().next().is_some();
+            let date = self.dating.is_dropped().then(|| self.topic(date::TOPIC));
+            let dropped = Vec::from_iter(self.link.dropped().chain(date.as_deref())).join(", ");
             let advice = format!(
                 "{dropped}. Mend its access list, so that the gateway can write and read them, or its limit on a message's length"
             );
-            (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
+            if has_caught_up {
+                (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
+            }
             let wait = if is_behind { Duration::ZERO } else { IDLE };
             self.link.listen(wait, |it| !it.inbox.is_empty())?;
         }
         Ok(())
     }
 
-    /// Subscribes to what it publishes, and returns how far the broker has the archive.
-    fn greet(&mut self) -> Result<usize> {
-        let own = ["cursor", "online", "fate", "alarms", "keys/+"].map(|it| self.topic(it));
+    /// Subscribes to what it publishes, and learns how far the broker has the archive.
+    fn greet(&mut self) -> Result<()> {
+        let own = ["cursor", "online", "fate", "alarms"].map(|it| self.topic(it));
         let shared = ["result", "rows", "fence"].map(|it| format!("{}/{it}", self.fleet));
-        let ([cursor, online, ..], link) = (&own, &mut self.link);
+        let [cursor, online, ..] = &own;
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
-        link.subscribe(&[&own[..], &shared].concat(), QoS::AtMostOnce)?;
+        (self.link).subscribe(&[&own[..], &shared].concat(), QoS::AtMostOnce)?;
         // What it has retained comes before the echo.
-        link.publish(online, true, "true")?;
-        link.confirm()?;
-        let can_read = (link.inbox.iter()).any(|it| it.topic == *online && it.id.is_none());
-        if self.heard != Stamp::default() && !can_read {
+        let is_online = self.gateway.view().is_up(Part::Station) == Some(true);
+        self.say(online.clone(), is_online.into())?;
+        self.link.confirm()?;
+        let can_read = (self.link.inbox.iter()).any(|it| it.topic == *online);
+        if self.link.has_session && !can_read {
             self.gateway.note_loss(Loss::Access)?;
         }
         ensure!(
-            link.dropped().all(|it| it != online),
+            self.link.dropped().all(|it| it != online),
             "it drops the gateway's messages: see its access list"
         );
-        if !link.has_session && self.results.next > 0 {
-            link.listen(GRACE, |_| false)?;
+        if !self.link.has_session && self.results.next > 0 {
+            self.link.listen(GRACE, |_| false)?;
         }
-        let kept = |topic: &str| {
-            link.inbox
-                .iter()
-                .rfind(|it| it.is_replay && it.topic == topic)
-        };
-        self.is_first &= kept(online).is_none();
-        let kept = kept(cursor).and_then(|it| serde_json::from_slice(&it.payload).ok());
-        let (next, last): (usize, String) = kept.unwrap_or_default();
+        let inbox = &self.link.inbox;
+        let kept = inbox
+            .iter()
+            .rfind(|it| it.is_retained && it.topic == *cursor);
+        self.next_run = kept.map_or(Ok(0), |it| self.place_of_cursor(&it.payload))?;
+        Ok(())
+    }
+
+    /// How far a cursor says that the broker has the archive. One that is wrong or old costs only time.
+    fn place_of_cursor(&self, cursor: &[u8]) -> Result<usize> {
+        let (next, last): (usize, String) = serde_json::from_slice(cursor).unwrap_or_default();
         let ours = archive::read(&self.gateway.store, next.saturating_sub(1), 1)?;
         Ok(if ours.first().map(digest) == Some(last) {
             next

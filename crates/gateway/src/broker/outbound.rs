@@ -8,6 +8,7 @@
 //! that hears an older run there says its own again.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_client::{Run, RunReport, RunStatus, Timestamp};
@@ -16,11 +17,15 @@ use serde_json::{Value, json};
 
 use super::{Session, digest};
 use crate::archive;
-use crate::keys::Keys;
+use crate::request::Request;
+use crate::view::Part;
 use crate::wire::Message;
 
 /// The most reports that one cursor moves by at a time, and the most answers between them.
 const BATCH: usize = 64;
+
+/// If another gateway insists on its own word for a topic, the two take turns no faster than this.
+const SAY_AGAIN: Duration = Duration::from_secs(1);
 
 impl Session<'_> {
     /// Sees whether a message on a retained topic is behind this gateway's.
@@ -48,19 +53,21 @@ impl Session<'_> {
         }
         let said = self.said.get(&message.topic)?;
         let heard: Value = serde_json::from_slice(&message.payload).unwrap_or_default();
-        // An empty message clears the topic. The last will of an earlier connection may come late.
-        if message.payload.is_empty()
-            || heard == false && (message.id.is_none() || self.vigil.queues_will)
-            || said["run"].as_u64()? > heard["run"].as_u64()?
-        {
-            self.say_again(&message.topic);
+        // A bridge that reconnects brings the far side's old word, and an earlier connection's will may come late.
+        let is_wrong = match message.topic.starts_with(&self.own) {
+            true => !message.is_echo && !message.is_retained && heard != *said,
+            false => said["run"].as_u64() > heard["run"].as_u64(),
+        };
+        if is_wrong {
+            self.overwritten.insert(message.topic.clone());
+            if message.topic == self.topic("cursor") {
+                // The runs behind it may have gone back too.
+                self.next_run = self
+                    .next_run
+                    .min(self.place_of_cursor(&message.payload).ok()?);
+            }
         }
         Some(())
-    }
-
-    pub(super) fn say_again(&mut self, topic: &str) {
-        self.said.remove(topic);
-        self.view_edition = None;
     }
 
     /// The newest run that is published, if it is later than `report`. Last year's fleet has a higher
@@ -74,19 +81,22 @@ impl Session<'_> {
             .is_some_and(|it| it.0 < it.1)
             || (report.started_at)
                 .is_some_and(|it| (self.published_at..Timestamp::now()).contains(&it));
-        (!is_older || other.run < self.gateway.now().run).then_some(other.run)
+        (!is_older || other.run < self.gateway.dates().latest().map_or(0, |it| it.since().run))
+            .then_some(other.run)
     }
 
     /// Returns whether there may be more. Thousands of answers must not hold up a result.
-    pub(super) fn publish_fates(&mut self, keys: &mut Keys) -> Result<bool> {
+    pub(super) fn publish_fates(&mut self) -> Result<bool> {
         let open = self.gateway.requests.lock();
-        let news = (open.values()).filter(|it| self.answered.get(&it.place) != Some(&it.news));
+        let is_new = |it: &&Request| {
+            self.answered
+                .get(&it.place)
+                .is_none_or(|told| !it.was_told(told))
+        };
+        let news = open.values().filter(is_new);
         let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
         drop(open);
         let is_behind = news.len() == BATCH;
-        if news.iter().filter(|it| keys.note_refusal(it)).count() > 0 {
-            self.share(keys)?;
-        }
         // A reading that is sent after this answer must be dated after it.
         if news
             .iter()
@@ -96,9 +106,11 @@ impl Session<'_> {
             self.publish_date()?;
         }
         for request in news {
-            self.answer(request.answer())?;
-            over.extend(request.is_over.then_some(request.place));
-            self.answered.insert(request.place, request.news);
+            let is_final = request.is_final();
+            self.answer(request.answer_with(request.news.clone(), is_final))?;
+            over.extend((is_final && request.is_over).then_some(request.place));
+            self.answered
+                .insert(request.place, (request.news, is_final));
         }
         if !over.is_empty() && self.link.has_all(&self.topic("fate"))? {
             self.gateway.requests.close(&over)?;
@@ -143,8 +155,8 @@ impl Session<'_> {
     }
 
     /// Returns whether there may be more.
-    pub(super) fn publish_runs(&mut self, next: &mut usize) -> Result<bool> {
-        let reports = archive::read(&self.gateway.store, *next, BATCH)?;
+    pub(super) fn publish_runs(&mut self) -> Result<bool> {
+        let reports = archive::read(&self.gateway.store, self.next_run, BATCH)?;
         let Some(last) = reports.last() else {
             return Ok(false);
         };
@@ -165,7 +177,7 @@ impl Session<'_> {
                 .link
                 .inbox
                 .iter()
-                .rfind(|it| it.is_replay && it.topic == topic(report));
+                .rfind(|it| it.is_retained && it.topic == topic(report));
             let kept = kept.and_then(|it| serde_json::from_slice::<RunReport>(&it.payload).ok());
             if report.status == RunStatus::NoRecord
                 && self.link.has_session
@@ -178,16 +190,26 @@ impl Session<'_> {
             self.link
                 .publish(&topic(report), true, serde_json::to_vec(report)?)?;
         }
-        *next += reports.len();
+        self.next_run += reports.len();
         if self.link.has_all(&runs)? {
-            let cursor = json!([*next, digest(last)]).to_string();
-            self.link.publish(&self.topic("cursor"), true, cursor)?;
+            self.said.remove(&self.topic("cursor"));
+            self.say(self.topic("cursor"), json!([self.next_run, digest(last)]))?;
         }
         topics.iter().for_each(|it| self.link.wire.unsubscribe(it));
         Ok(true)
     }
 
     pub(super) fn publish_state(&mut self) -> Result<()> {
+        if !self.overwritten.is_empty()
+            && self.said_again_at.is_none_or(|it| it.elapsed() > SAY_AGAIN)
+        {
+            let cursor = self.topic("cursor");
+            // The cursor follows the runs that are published again.
+            for topic in self.overwritten.drain().filter(|it| *it != cursor) {
+                self.said.remove(&topic);
+            }
+            (self.view_edition, self.said_again_at) = (None, Some(Instant::now()));
+        }
         let view = self.gateway.view();
         if self.view_edition.replace(view.edition) == Some(view.edition) {
             return Ok(());
@@ -201,7 +223,10 @@ impl Session<'_> {
             (format!("{}/rows", self.fleet), json!(view.rows)),
             (format!("{}/fence", self.fleet), json!(fence)),
             (self.topic("alarms"), json!(view.alarms())),
-            (self.topic("online"), true.into()),
+            (
+                self.topic("online"),
+                (view.is_up(Part::Station) == Some(true)).into(),
+            ),
         ];
         drop(view);
         let later_run = (self.results.newest.as_ref()).and_then(|it| self.later_run(it));

@@ -131,6 +131,11 @@ impl Receipt {
         self.since.unwrap_or(Stamp { epoch, run })
     }
 
+    /// The season that its station was in, if it is a date or a correction's.
+    pub fn season(&self) -> Option<u32> {
+        self.clues.dated_in
+    }
+
     /// The run that the clock had as the next at the first sending, if it was not proven.
     pub fn leap(&self) -> Option<Run> {
         (self.clues.leap > 0).then(|| self.since().run.saturating_add(self.clues.leap))
