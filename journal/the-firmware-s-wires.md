@@ -26,6 +26,9 @@ The cost is that a board which starts under constant noise stays silent. One tha
 Two missed pulses are bridged. An erasure halts the processor for 85 ms, and a stray edge in that time overwrites the pulse's capture.
 Past 250 edges a second the pin's interrupt is masked, so that noise cannot take the processor. That limit was not played.
 
+A free timer wraps after 72 minutes, and the longest play then stopped for good, just as an epoch began. The first guess was the changeover's long write to the flash.
+A log of the timer's channels showed that no alarm fired after the wrap: Renode's timer counts in 64 bits, whatever its mode. The bench now wraps it as the chip does.
+
 The rules are in `firmware/src/pulse.rs`, which has no registers. So they are tested on the host, with drifts that the emulator's perfect crystal cannot show.
 
 ## The serial line

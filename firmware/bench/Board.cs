@@ -96,7 +96,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         const long Ready = 0x400, Config = 0x504, ErasePage = 0x508;
         const uint Writing = 1, Erasing = 2;
         const uint TimerBase = 0x4001A000, PinEvent = 0x40006100;
-        const long ByteSent = 0x11C;
+        const long ByteSent = 0x11C, TimerStart = 0, TimerClear = 0xC, TimerLap = 1L << 32;
         const long RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
 
         readonly IMachine machine;
@@ -112,7 +112,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly StringBuilder said = new StringBuilder();
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
-        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap;
+        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = long.MaxValue / 2;
         bool isDead, isStuck, isReaderGone, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
@@ -206,9 +206,15 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 var step = Math.Min(end - now, Second - (now - SwitchedOnAt) % Second);
                 // The hum is out of step with the pulse.
                 var toHum = humGap > 0 ? humGap - (now - SwitchedOnAt + 777) % humGap : long.MaxValue;
-                step = Math.Min(step, toHum);
+                step = Math.Min(Math.Min(step, toHum), wrapsAt - now);
                 EmulationManager.Instance.CurrentEmulation.RunFor(TimeInterval.FromMicroseconds((ulong)step));
                 now += step;
+                // Renode's timer has 64 bits, so it would never come round to an alarm.
+                if (now == wrapsAt)
+                {
+                    timer.WriteDoubleWord(TimerClear, 1);
+                    wrapsAt += TimerLap;
+                }
                 if (watchdog.HasExpired && !isStuck) Say("fault the watchdog was not fed");
                 if (isDead || watchdog.HasExpired) Restart();
                 else if (step == toHum) RaisePin();
@@ -223,11 +229,12 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         public void Serve()
         {
             // Renode's timer would otherwise miss the instructions since the processor last stopped.
-            machine.SystemBus.SetHookBeforePeripheralWrite<uint>(timer, (value, _) =>
+            machine.SystemBus.SetHookBeforePeripheralWrite<uint>(timer, (value, at) =>
             {
                 if (cpu.OnPossessedThread) cpu.SyncTime();
+                if (at == TimerStart) wrapsAt = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds + TimerLap;
                 return value;
-            }, new Core.Range(0x40, 4));
+            }, new Core.Range(0, 0x44));
             var input = new StreamReader("/dev/fd/3");
             for (string line; (line = input.ReadLine()) != null; Say("done"))
             {
