@@ -40,8 +40,15 @@ These were weighed by reading, and only the last of each group was built.
 | Orders for a rover that is gone | End them when it is retired | A retirement can be taken back, and a dead rover is not retired |
 | | A limit for each addressee, and only spare room while it is away | Built. With the limit alone, 64 long orders would still have held the air for 64 runs |
 
+## What went wrong
+
+- We first let every copy of a folder offer its open orders, since a committed withdrawal stops them. An old case came back: the original was out of reach, so its withdrawal was not committed. A folder now notes its path. It gives up its open orders if it is another folder and that path is still taken, as after a copy or a restore, and keeps them after a move.
+- The search's seed 155 called an order delivered by a run that its addressee lacked. That run had repeated the order beside the late receipt for an earlier one.
+- With epochs, its seed 33 never ended an order that all had. The snapshot dropped a sender's receipts while that was retired, so 0.14.0 would have called it `expired`. They now wait 768 runs.
+
 ## What stays
 
+- A copy whose original was deleted has the bytes and the surroundings of a moved folder. It offers an order that the original was still `withdrawing`.
 - A bare repeat with no `given`, after a lost log and over 8 later withdrawals, is carried. It has the same bytes as a new order under a key that the rover never saw, which must be carried.
 - A withdrawal that 0.14.0 confirmed was never committed, so it rests on the log and the clients' notes as before.
 - The season with seed 915000011, whose delivered order missed one inbox, was not played again. Its likely cause was played by hand: every store with the result was put back. That is mended unless the sender's log is lost too, or the order's last run has passed.

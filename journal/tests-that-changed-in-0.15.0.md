@@ -23,8 +23,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `tests/epochs/seasons` | Removed | `faults/season` now also plays epochs by hand, catch-ups and added algorithms. `fleet-of-0.14.0.sh` plays the upgrade |
 | The judge of `faults/season` | It has no rules for skipped numbers and remade epochs, and excuses no refusal for a waiting change | A skipped number now stops the play, and every change must end and begin |
 | Tests of orders that expected `withdrawn` at once, and the clients of both seasons | They expect `withdrawing` then | The seasons still fail if a run carries an order after that answer. `check` now fails a run that carries a `withdrawn` order after a lost disk too |
-| `check`'s rule for `delivered`, and `under_random_faults_no_run_is_undone_…` | A rover holds an order if it has learned the result, or for an order to all committed an earlier run that carried it | `check` counts only what was learned by the time of the answer, which its verdicts test. The storm now also compares the learned results |
-| `a_copied_folder_offers_only_…`, `a_withdrawn_order_does_not_come_back_with_a_backup`, `a_store_from_the_wrong_time_…` | They expect `withdrawn` for `unknown`. In the first a run commits the withdrawal | No inbox may have the order, as before. `a_moved_folder_offers_…` also wants an open one delivered |
+| `check`'s rule for `delivered`, and `under_random_faults_no_run_is_undone_…` | A rover holds an order if it has learned the result, or for an order to all committed an earlier run that carried it | `check` counts only what was learned by the time of the answer, which its verdicts test. It takes the count of any roster up to that time. The storm now also compares the learned results |
+| `a_withdrawn_order_does_not_come_back_with_a_backup`, `a_store_from_the_wrong_time_…` | They expect `withdrawn` for `unknown`. | No inbox may have the order, as before |
 | `every_kind_of_answer_fits_the_description` | It asks after its order two runs sooner, since a learned order is now delivered | It sees the same answers |
 | The live page's test, and the crew's page's tests of absences and aborts | They match the new words | The live page's also compares the three counts of relays. The crew's page is tried with five kinds of trouble for one |
 | `test_a_queue_that_overflowed_…`, `…_that_lost_its_oldest_…`, `test_a_broker_that_went_back_…`, `test_known_issue_a_list_that_denies_…` | [The probes are gone](a-broker-only-carries.md). `test_numbers_show_what_a_broker_has_lost` plays the four losses with a sender's numbers | It also mends each loss and checks the sum. **With no numbers they raise no alarm now,** but for a queue of the usual length |
@@ -35,3 +35,4 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_what_a_reloaded_access_list_…`, `test_an_idle_gateway_…` | A denied read shows at the next run, not within 3 s. An idle gateway must publish nothing at all | The first is later, the second stricter |
 | `test_python_hears_an_answer_that_has_no_room_…` | The broker's limit is 60 bytes more, for the message's `fleet` | The answer still has no room for its request |
 | `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |
+| `an_order_that_only_its_sender_committed_…` | An order to one rover is delivered by run 0, not 2 | It asserts that the rover has learned run 0, and still that run 2 repeats the order |

@@ -79,8 +79,9 @@ fn untruth(
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
             let (&last, next) = facts.decisions.range(run + 1..).next()?;
-            // The count is of the roster of the run that made it, which nobody may have told.
-            let may_have_made = |&it: &Run| it == last || facts.followed(last) >= Some(it);
+            // The count is of the roster of the run that made it, which nobody may have told. With late
+            // receipts that is any up to the answer.
+            let may_have_made = |&it: &Run| it >= last || facts.followed(last) >= Some(it);
             let is_false_in = |later: Run| {
                 let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, later);
                 let lacks_it = |&id: &&StationId| {
@@ -99,7 +100,9 @@ fn untruth(
                     || 2 * facts.rovers_known(later).saturating_sub(unconfirmed.into())
                         <= voters(facts, later).min(facts.rovers_known(later))
             };
-            let is_false = (run + 1..=last).filter(may_have_made).all(is_false_in);
+            let is_false = (run + 1..=last.max(at.run.max(0) as Run))
+                .filter(may_have_made)
+                .all(is_false_in);
             is_false.then_some("too many rovers lack it")
         }
         ToldOrder::Expired if sent.last_run.is_none_or(|last| last as i64 > at.run) => {

@@ -19,6 +19,9 @@ pub(crate) struct Binding {
     move_id: u64,
     /// If a boot has left in doubt which machine it is on: how many runs the station then had a snapshot of.
     doubted_at: Option<Run>,
+    /// Where the folder was at its last start, and its [birth](Folder::birth).
+    #[serde(default)]
+    last_place: Option<(String, u64)>,
 }
 
 impl Binding {
@@ -46,6 +49,14 @@ impl Binding {
         Ok(folder.birth()? ^ self.move_id)
     }
 
+    /// Whether `folder` is a copy that was put back, or whose original is still there. One that was moved is neither.
+    pub fn is_copy(&self, folder: &Folder) -> bool {
+        self.last_place.as_ref().is_some_and(|(path, birth)| {
+            let is_taken = place_of(&Folder::new(path)).is_some_and(|it| it.0 == *path);
+            is_taken && folder.birth().ok() != Some(*birth)
+        })
+    }
+
     /// Notes this start on `machine`, by a station with a snapshot of so many `runs`. Returns whether it may be
     /// an image on a second machine that has yet to catch up.
     pub fn note_start(&self, folder: &Folder, machine: Machine, runs: Run) -> bool {
@@ -63,6 +74,7 @@ impl Binding {
             machine: machine.merged_with(&self.machine),
             move_id: self.move_id,
             doubted_at,
+            last_place: place_of(folder),
         };
         // A station starts on a failing disk too. Its next start then comes to the same verdict.
         if Self::load(folder).ok().flatten().as_ref() != Some(&binding) {
@@ -83,6 +95,11 @@ impl Binding {
     }
 }
 
+fn place_of(folder: &Folder) -> Option<(String, u64)> {
+    let path = fs::canonicalize(folder.path()).ok()?;
+    Some((path.to_str()?.to_owned(), folder.birth().ok()?))
+}
+
 fn file(folder: &Folder) -> PathBuf {
     folder.identity().join("machine")
 }
@@ -100,7 +117,7 @@ pub fn bind_to_this_machine(folder: &Folder) -> Result<bool> {
         None => Binding {
             machine,
             move_id: getrandom::u64().context("the system gives no randomness")?,
-            doubted_at: None,
+            ..Binding::default()
         },
     };
     let written = binding.save(folder);

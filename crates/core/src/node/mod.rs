@@ -175,6 +175,13 @@ impl Node {
         self.account.move_into(home);
     }
 
+    /// Gives up its open orders, for a copy whose original may have stopped offering them.
+    pub fn doubt_open_orders(&mut self) {
+        if self.account.outbox.doubt(Some(Run::MAX)) {
+            self.account.save_outbox();
+        }
+    }
+
     /// Has it count toward no quorum until it has caught up, as a copy does. It keeps its orders.
     pub fn leave_quorums(&mut self) {
         if self.fleet.is_rover(self.id) {

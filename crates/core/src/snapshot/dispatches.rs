@@ -232,6 +232,8 @@ impl Snapshot {
     pub(super) fn dispatch(&mut self, from: StationId, letter: &Letter, run: Run) {
         let content = letter.content();
         match self.place_of(from, content) {
+            // A note of this very run has shown that an earlier one delivered it.
+            Some(place) if self.dispatches[place].unconfirmed().is_some() => {}
             Some(place) => self.dispatches[place].run = run,
             None => self.dispatches.push(Dispatch {
                 from,
@@ -330,12 +332,11 @@ impl Snapshot {
                 Some(_) => {}
             }
             let is_awaited = |to| standing(to).is_none() && self.awaits(fleet, to, it.run);
-            fleet.is_rover(it.from)
-                && match it.stage {
-                    Stage::Carried => it.to.is_some_and(is_awaited),
-                    Stage::Counting(_) => self.run() <= Some(it.run + LEARNABLE_RUNS),
-                    _ => !is_known,
-                }
+            match it.stage {
+                Stage::Carried => it.to.is_some_and(is_awaited),
+                Stage::Counting(_) => self.run() <= Some(it.run + LEARNABLE_RUNS),
+                _ => !is_known,
+            }
         });
         make_room(&mut dispatches, fleet, self.run());
         self.dispatches = dispatches;
@@ -357,6 +358,11 @@ fn make_room(dispatches: &mut Vec<Dispatch>, fleet: &Fleet, now: Option<Run>) {
     let places_of = |all: &[Dispatch], is_meant: fn(&Dispatch) -> bool| {
         Vec::from_iter((0..all.len()).filter(|&at| all[at].from != FORGOTTEN && is_meant(&all[at])))
     };
+    // A sender that is retired may be taken back.
+    forget(dispatches, |_, it| {
+        !fleet.is_rover(it.from) && now > Some(it.run + LEARNABLE_RUNS)
+    });
+
     let mut oldest = places_of(dispatches, Dispatch::is_withdrawal);
     oldest.truncate(oldest.len().saturating_sub(MAX_WITHDRAWALS));
     forget(dispatches, |at, _| oldest.contains(&at));

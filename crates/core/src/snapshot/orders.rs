@@ -185,6 +185,9 @@ impl Bundle {
         let notes = self.notes.iter().copied().map(Item::Note);
         let items = self.letters.iter().map(Item::Letter).chain(notes);
         let size: usize = items.map(Item::size).sum();
+        // A lone note fits the padding that each sender has, so a small room too takes four of those.
+        let is_lone_note = self.letters.is_empty() && self.notes.len() == 1;
+        let size = if is_lone_note { 0 } else { size };
         let parts = (PARTS * size).div_ceil(room(fleet)).clamp(1, PARTS);
         let bid = wait << WAIT_SHIFT | (parts - 1) as u32;
         with_lot(bid, (lot << SIZE_BITS) as u8)

@@ -133,14 +133,16 @@ fn inbox(sim: &Sim, id: StationId) -> Vec<(Run, String)> {
 
 #[test]
 fn an_order_that_only_its_sender_committed_is_carried_again() {
-    for to in [None, Some(9)] {
+    // One addressee has learned run 0 by then, and run 2 brings its receipt for that.
+    for (to, run) in [(None, 2), (Some(9), 0)] {
         let mut sim = fleet(24, ALL);
         sim.order(0, order("a", to, 1)).unwrap();
         commit_alone(&mut sim, 0);
         assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(0)));
         (0..3).for_each(|_| _ = play(&mut sim));
         assert_eq!(inbox(&sim, 9), [(2, "a".to_owned())]);
-        assert_eq!(fate(&sim, 0, "a"), delivered(2, 0));
+        assert!(sim[9].node.learned(0, &sim[9].store).unwrap().is_some());
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
     }
 }
 

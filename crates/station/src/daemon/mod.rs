@@ -107,6 +107,9 @@ impl Daemon {
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         node.move_into((binding.home(folder)).context("cannot read the identity's folder")?);
+        if binding.is_copy(folder) {
+            node.doubt_open_orders();
+        }
         if binding.note_start(folder, machine, node.snapshot_runs()) {
             node.leave_quorums();
         }

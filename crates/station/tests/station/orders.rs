@@ -205,6 +205,25 @@ fn no_withdrawn_order_comes_back_after_a_lost_store_however_many_there_were() {
 }
 
 #[test]
+fn a_copied_folder_offers_only_the_orders_that_it_has_taken_itself() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let withdrawn = site.order(0, "rim", Some(1));
+    site.stop(0);
+    copy_folder(site.folder(0).path(), &site.path("copy"));
+    site.start_stations([0]);
+    site.client(0).withdraw(withdrawn).unwrap();
+    site.stop(0);
+    std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+    std::fs::rename(site.path("copy"), site.folder(0).path()).unwrap();
+    site.start_stations([0]);
+    site.order(0, "camp", Some(1));
+    site.start_stations([0]);
+    site.play_through(3);
+    assert_eq!(texts(&site, 1), ["camp"]);
+    assert_eq!(site.order_status(0, withdrawn), OrderStatus::Unknown);
+}
+
+#[test]
 fn a_moved_folder_offers_its_open_orders_unless_a_run_has_withdrawn_them() {
     for has_original_run_on in [false, true] {
         let mut site = Site::start(&with_orders(rovers(4)));
@@ -221,7 +240,7 @@ fn a_moved_folder_offers_its_open_orders_unless_a_run_has_withdrawn_them() {
             site.stop(0);
         }
         std::fs::remove_dir_all(site.folder(0).path()).unwrap();
-        std::fs::rename(site.path("copy"), site.folder(0).path()).unwrap();
+        std::os::unix::fs::symlink(site.path("copy"), site.folder(0).path()).unwrap();
         site.start_stations([0]);
         site.play_through(7);
         let status = site.order_status(0, id);
