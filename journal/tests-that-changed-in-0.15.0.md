@@ -36,3 +36,4 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_python_hears_an_answer_that_has_no_room_…` | The broker's limit is 60 bytes more, for the message's `fleet` | The answer still has no room for its request |
 | `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |
 | `an_order_that_only_its_sender_committed_…` | An order to one rover is delivered by run 0, not 2 | It asserts that the rover has learned run 0, and still that run 2 repeats the order |
+| `under_random_faults_no_run_is_undone_…`, again | One more run may carry an order after the run that `delivered` names | That is the run whose late receipts deliver it. Only holders of the named run or an earlier one count. It is looser by that one run |

@@ -343,13 +343,16 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
             }
             match sim.node(*sender).unwrap().order_fate(order.id) {
                 Some(OrderFate::Delivered { run, .. }) => {
-                    assert_eq!(carriers.last().map(|it| *it.0), Some(run), "{seed}");
+                    // The run that brings its last receipts may have repeated it.
+                    let mut latest = carriers.iter().rev().take(2);
+                    assert!(latest.any(|it| *it.0 == run), "{seed}");
                     let holds = |id: StationId, run| {
                         let learned = sim[id].node.learned(run, &sim[id].store).unwrap();
                         committed(&sim, id, run).or(learned).is_some()
                     };
-                    let holders = rovers(&sim)
-                        .filter(|&id| id == 0 || carriers.iter().any(|it| holds(id, *it.0)));
+                    let holders = rovers(&sim).filter(|&id| {
+                        id == 0 || carriers.iter().any(|it| *it.0 <= run && holds(id, *it.0))
+                    });
                     assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
                     arrived += 1;
                 }
