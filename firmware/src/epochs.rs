@@ -3,26 +3,26 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::chain::{Epoch, is_wanted};
+use quiet_mesh_core::chain::Epoch;
+use quiet_mesh_core::change::{Pending, Standing, Successor};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
     Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, Terrain,
-    serial_of, unabridge,
+    serial_of,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::PAPERS;
+use crate::store::{CONFIRMED, PAPERS};
 use crate::{Error, FlashStore, Nor, Vault};
 
-/// So many fit a page of the vault. The fleet repeats any other until there is room.
-const MOST_HELD: usize = 5;
+const SIGNATURE_LEN: usize = 64;
 
 /// What the vault holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub id: StationId,
     pub has_run: bool,
-    /// The one in force, and then those to come, in order.
+    /// The one in force, and then any that is pending. Earlier releases held more, which are heard again.
     pub held: Vec<Held>,
 }
 
@@ -42,6 +42,8 @@ pub(crate) struct Papers {
     charter: Charter,
     terrain: Option<Terrain>,
     pub announcement: Vec<u8>,
+    /// Earlier releases end before it.
+    rest: u8,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -52,6 +54,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
         charter: outfit.charter,
         terrain: Some(outfit.terrain),
         announcement: outfit.announcement,
+        rest: outfit.rest,
     };
     let held = vec![papers.save(&store, Some(outfit.keys), outfit.recipient)?];
     papers.fleet(outfit.id, catalog)?;
@@ -90,7 +93,9 @@ impl Papers {
         let (fence, said) = fence.zip(it.class.fence).ok_or(ONLY)?;
         let layout = Layout::of_shape(fence, it.class.radio.turnaround_slots, Some(said.shape));
         let algorithm = catalog.resolve_keeping(&it.algorithms, &it.plain_fields, &it.kept_fields);
-        let fleet = it.fleet(algorithm?, Some(layout.into()))?;
+        let fleet = it
+            .fleet(algorithm?, Some(layout.into()))?
+            .resting(self.rest);
         let roams = fleet.is_rover(id) && fleet.index_of(id).is_none();
         Ok(roams.then_some(fleet).ok_or(ONLY)?)
     }
@@ -99,68 +104,86 @@ impl Papers {
 impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
-        Ok(postcard::from_bytes(&bytes.ok_or("an epoch is lost")?)?)
+        let mut bytes = bytes.ok_or("an epoch is lost")?;
+        bytes.reserve_exact(1);
+        bytes.push(0);
+        Ok(postcard::from_bytes(&bytes)?)
     }
 }
 
 impl Identity {
-    /// Holds the epoch of an announcement that was `heard`, if the operator has signed it and it is news.
+    /// The epoch of an `announcement`, if the operator has signed it.
+    pub fn check(&self, announcement: &[u8]) -> Option<Successor> {
+        read(self.held[0].recipient.verify(announcement)?)
+    }
+
+    /// The pending epoch, and its announcement.
+    pub fn pending(&self, store: &FlashStore<impl Nor>) -> Option<(Pending, Vec<u8>)> {
+        let held = self.held.get(1)?;
+        let announcement = held.papers(store).ok()?.announcement;
+        let confirmed = store.read(CONFIRMED).ok().flatten();
+        let pending = Pending {
+            epoch: read(announcement.split_last_chunk::<SIGNATURE_LEN>()?.0)?,
+            standing: match confirmed.is_some_and(|it| it == held.serial.to_le_bytes()) {
+                true => Standing::Confirmed,
+                false => Standing::Offered,
+            },
+            has_keys: held.keys.is_some(),
+        };
+        Some((pending, announcement))
+    }
+
+    /// Makes the epoch of an `announcement` that was [checked](Self::check) the pending one.
     pub fn take(
         &mut self,
-        heard: Vec<u8>,
-        store: &FlashStore<impl Nor>,
+        announcement: Vec<u8>,
+        (vault, store): (&mut Vault<impl Nor>, &FlashStore<impl Nor>),
         catalog: &Catalog,
-    ) -> Option<()> {
+    ) -> Result<(), Error> {
+        let signed = announcement
+            .split_last_chunk::<SIGNATURE_LEN>()
+            .map(|it| it.0);
+        let (charter, enclosure, trailer) = signed
+            .and_then(Enclosure::read)
+            .ok_or("it is no announcement")?;
         let mut recipient = self.held[0].recipient.clone();
-        let announcement = unabridge(&heard, &self.held[0].papers(store).ok()?.common_text())?;
-        let (charter, enclosure, _) = Enclosure::read(recipient.verify(&announcement)?)?;
-        let place = (self.held).binary_search_by_key(&charter.epoch, |it| it.link.number);
-        // One whose terrain follows from an epoch that was missed is tried again.
-        let places = match place {
-            Ok(at) if self.held[at].keys.is_none() => at..at + 1,
-            Err(at @ 1..) if self.held.len() < MOST_HELD => at..at,
-            _ => return None,
-        };
-        let earlier = Vec::from_iter(self.held.iter().filter_map(|it| it.keys.clone()));
-        let secrets = recipient.open(charter.epoch, &enclosure, &earlier);
+        let secrets = recipient.open(charter.epoch, &enclosure, &[]);
         let patched = |it: &Held| enclosure.terrain(&it.papers(store).ok()?.terrain?);
         let papers = Papers {
             charter,
             terrain: self.held.iter().find_map(patched),
             announcement,
+            rest: trailer.rest,
         };
-        let mut held = (papers.save(store, secrets.map(|it| it.0), recipient)).ok()?;
+        // A rival's papers may be in the place of the new ones.
+        if self.held.len() > 1 {
+            self.keep_only(0, vault, store)?;
+        }
+        let mut held = papers.save(store, secrets.map(|it| it.0), recipient)?;
         (held.keys).take_if(|_| papers.fleet(self.id, catalog).is_err());
-        self.held.splice(places, [held]);
-        Some(())
+        self.held.push(held);
+        vault.save(self)
     }
 
-    /// Saves itself with the epoch at `place` in force, less those that it would then never play.
-    pub fn save_from(
+    /// Saves itself with the epoch at `place` in force, and no other.
+    pub fn keep_only(
         &mut self,
         place: usize,
         vault: &mut Vault<impl Nor>,
         store: &FlashStore<impl Nor>,
     ) -> Result<(), Error> {
-        let links = Vec::from_iter(self.held.iter().map(|it| it.link.clone()));
-        let is_kept =
-            |it: &Epoch| *it == links[place] || is_wanted(it, &links, links[place].start.ns);
-        let mut ended = Vec::from_iter(self.held.extract_if(.., |it| !is_kept(&it.link)));
-        // One between two others that shut it out tells nothing, and would take the room of a take-back.
-        let is_shut_out = |epochs: &[Held]| epochs.iter().all(|it| it.keys.is_none());
-        while let Some(first) = self.held.windows(3).position(is_shut_out) {
-            ended.push(self.held.remove(first + 1));
-        }
-        let ended = Vec::from_iter(
-            ended
-                .iter()
-                .map(|it| ((PAPERS, it.link.number.into()), &[][..])),
-        );
+        let kept = vec![self.held.remove(place)];
+        let ended = core::mem::replace(&mut self.held, kept);
         vault.save(self)?;
-        if !ended.is_empty() {
-            // Papers that stay cost only room.
-            _ = store.commit(ended.into_iter().collect());
-        }
+        let papers = ended
+            .iter()
+            .map(|it| ((PAPERS, it.link.number.into()), &[][..]));
+        // Papers that stay cost only room.
+        _ = store.commit(papers.collect());
         Ok(())
     }
+}
+
+fn read(signed: &[u8]) -> Option<Successor> {
+    Enclosure::read(signed).map(|(charter, _, trailer)| Successor::of(&charter, &trailer))
 }

@@ -4,15 +4,16 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::chain::in_force;
+use quiet_mesh_core::change::{Changeover, Heard, Source};
 use quiet_mesh_core::{
-    Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning,
-    Run, RunTimes, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
+    Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Plan, Planning, Run,
+    RunTimes, Serial, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
+    unabridge,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::epochs::Identity;
-use crate::store::PROOF;
+use crate::epochs::{Held, Identity};
+use crate::store::{CONFIRMED, PROOF};
 use crate::{Error, FlashStore, Nor, Vault};
 
 /// A proof of the clock that is under way. A board that restarts for every run would never end one in memory.
@@ -29,14 +30,12 @@ struct OpenProof {
 pub struct Rover<F: Nor> {
     pub(crate) node: Box<Node>,
     pub(crate) store: FlashStore<F>,
-    /// Whether the fleet has gone on to an epoch whose keys it lacks. It then only listens for beacons,
-    /// since that epoch may be taken back.
+    /// Whether the fleet has gone on to an epoch whose keys it lacks. It then only listens for beacons.
     pub(crate) is_shut_out: bool,
     vault: Vault<F>,
     identity: Identity,
     fleet: Arc<Fleet>,
-    /// It only listens, for the beacon of an epoch that was missed.
-    courier: Courier,
+    changes: Changeover,
     proof: ClockProof,
     /// The run of the clock's last reading.
     last_read: Option<Run>,
@@ -66,7 +65,7 @@ impl<F: Nor> Rover<F> {
             node: erasing_stack(|| {
                 Node::boot(fleet.clone(), identity.id, keys, boot, &store).map(Box::new)
             })?,
-            courier: courier(&identity, &fleet, salt),
+            changes: changeover(&identity, &fleet, salt),
             is_shut_out: false,
             store,
             vault,
@@ -76,7 +75,7 @@ impl<F: Nor> Rover<F> {
             random,
         };
         rover.resume_proof();
-        rover.pass_on()?;
+        rover.hold_pending()?;
         Ok(rover)
     }
 
@@ -121,55 +120,94 @@ impl<F: Nor> Rover<F> {
         Ok(())
     }
 
-    /// Passes the next epoch's announcement on, which also tells the fleet that the rover has it.
-    fn pass_on(&mut self) -> Result<(), Error> {
-        let later = &self.identity.held[1..];
-        self.courier.expect(later.iter().map(|it| it.serial));
-        if let Some(next) = later.first() {
-            let known = self.identity.held[0].papers(&self.store)?.common_text();
-            let bytes = abridge(&next.papers(&self.store)?.announcement, &known);
-            self.node.announce(&[(next.serial, &bytes)]);
-        }
+    /// Has the pending epoch passed on, which also tells the fleet that the rover has it.
+    fn hold_pending(&mut self) -> Result<(), Error> {
+        let (pending, announcement) = self.identity.pending(&self.store).unzip();
+        let abridged = announcement.map(|it| self.common_text().map(|known| abridge(&it, &known)));
+        self.changes
+            .hold(pending, &abridged.transpose()?.unwrap_or_default());
+        self.changes.follow(&mut self.node);
         Ok(())
+    }
+
+    fn common_text(&self) -> Result<Vec<u8>, Error> {
+        Ok(self.identity.held[0].papers(&self.store)?.common_text())
+    }
+
+    /// An announcement that is false, is no news or finds the store full changes nothing.
+    fn take(&mut self, heard: Heard) -> Option<()> {
+        let (bytes, is_in_beacon) = heard.decode()?;
+        let announcement = unabridge(&bytes, &self.common_text().ok()?)?;
+        drop(bytes);
+        let new = self.identity.check(&announcement)?;
+        let source = self.changes.weigh(&new, is_in_beacon, &self.node).ok()??;
+        let disks = (&mut self.vault, &self.store);
+        let taken = self.identity.take(announcement, disks, &self.catalog);
+        if taken.is_ok() && source != Source::Offer {
+            self.save_confirmation(new.serial);
+        }
+        self.hold_pending().ok()
+    }
+
+    /// After a full store has failed at that, a start waits for the epoch's beacon.
+    fn save_confirmation(&self, serial: Serial) {
+        let bytes = serial.to_le_bytes();
+        if self
+            .store
+            .read(CONFIRMED)
+            .ok()
+            .flatten()
+            .is_none_or(|it| it != bytes)
+        {
+            _ = self.store.commit([(CONFIRMED, &bytes[..])].into());
+        }
     }
 
     /// Takes the announcements that a run has brought, and erases the keys of the runs before it.
     fn end_run(&mut self) -> Result<(), Error> {
-        let noticed = self.courier.take_pieces(Slot::MAX).and_then(Pieces::decode);
-        let mut has_news = false;
-        for bytes in self.node.take_announcements().into_iter().chain(noticed) {
-            has_news |= (self.identity.take(bytes, &self.store, &self.catalog)).is_some();
+        self.changes.end_run(&self.node);
+        self.changes.follow(&mut self.node);
+        for heard in self.changes.take_heard(&mut self.node) {
+            self.take(heard);
         }
+        (self.changes.confirmed()).inspect(|it| self.save_confirmation(it.epoch.serial));
         // The fleet's word proves the time too.
         let run = self.proof.sure_run.max(self.node.heard_run().unwrap_or(0));
-        if let Some(keys) = &mut self.identity.held[0].keys {
-            has_news |= keys.run() < run && keys.advance_to(run.min(self.node.keys().run()));
-        }
-        if has_news {
-            self.identity.save_from(0, &mut self.vault, &self.store)?;
-            self.pass_on()?;
+        if let Some(keys) = &mut self.identity.held[0].keys
+            && keys.run() < run
+            && keys.advance_to(run.min(self.node.keys().run()))
+        {
+            self.vault.save(&self.identity)?;
         }
         self.save_proof()
     }
 
-    /// Goes on to the epoch in which the run that is open at `now` is played. Returns whether it has.
+    /// Goes on to the confirmed epoch, if the run that is open at `now` is played in it. Returns whether it has.
     fn change_over(&mut self, now: Time) -> Result<bool, Error> {
-        let (start, timing) = (self.fleet.link().start, self.fleet.timing());
-        let held = &self.identity.held;
-        let ns = start.ns_of(match now {
-            Time::At { run, slot } if slot < timing.slots_per_run => run,
+        let slot = self.fleet.timing().slots_per_run;
+        let open_run = match now {
+            Time::At { run, slot: at } if at < slot => run,
             _ => now.next_run(),
-        });
-        let due = in_force(held.iter().map(|it| &it.link), ns);
-        let place = (held.iter().position(|it| Some(&it.link) == due)).unwrap_or(0);
-        self.is_shut_out = held[place].keys.is_none();
-        let Some(mut keys) = held[place].keys.as_ref().filter(|_| place > 0).cloned() else {
-            return Ok(false);
         };
-        let run = start.run_at(&held[1].link.start).saturating_sub(1);
+        self.is_shut_out = self.changes.is_shut_out(open_run);
+        if !self.changes.is_due(open_run) {
+            return Ok(false);
+        }
+        let (old, later) = self
+            .identity
+            .held
+            .split_first_mut()
+            .ok_or("no epoch is in force")?;
+        let Held {
+            keys,
+            link,
+            shift_ns,
+            ..
+        } = &mut later[0];
+        let keys = keys.as_mut().ok_or("the epoch has no keys")?;
         // The vault has room for one ratchet, so an epoch gets that only as it begins.
-        if let Some(ratchet) = held[0].keys.as_ref().and_then(|it| it.ratchet()) {
-            let (shift_ns, period_ns) = (held[place].shift_ns, held[place].link.start.period_ns);
+        if let Some(ratchet) = old.keys.as_ref().and_then(|it| it.ratchet()) {
+            let (shift_ns, period_ns) = (*shift_ns, link.start.period_ns);
             keys.take_ratchet(
                 ratchet,
                 RunTimes {
@@ -178,29 +216,29 @@ impl<F: Nor> Rover<F> {
                 },
                 true,
             );
-            self.identity.held[place].keys = Some(keys.clone());
         }
-        // The new epoch may count its runs in another way.
+        let (keys, run) = (keys.clone(), link.start.run.saturating_sub(1));
         (self.proof, self.last_read) = (ClockProof::new(keys.run(), None), None);
-        let slot = timing.slots_per_run;
         self.node.end_epoch(Time::At { run, slot });
         self.save();
-        self.identity
-            .save_from(place, &mut self.vault, &self.store)?;
+        self.identity.keep_only(1, &mut self.vault, &self.store)?;
         let papers = self.identity.held[0].papers(&self.store)?;
         self.fleet = papers.fleet(self.identity.id, &self.catalog)?;
         let (mut recent, salt) = (self.node.recent(), (self.random)());
         recent.read(&self.store)?;
         (self.node).succeed(self.fleet.clone(), (keys, salt), recent)?;
-        self.courier = courier(&self.identity, &self.fleet, salt);
-        self.pass_on().map(|()| true)
+        self.changes
+            .succeed(changeover(&self.identity, &self.fleet, salt));
+        Ok(true)
     }
 }
 
-fn courier(identity: &Identity, fleet: &Fleet, salt: u64) -> Courier {
+/// A rover that roams sends no beacon.
+fn changeover(identity: &Identity, fleet: &Arc<Fleet>, salt: u64) -> Changeover {
     let (timing, held) = (fleet.timing().clone(), &identity.held[0]);
     let key = &held.recipient.courier_key;
-    Courier::new(timing, identity.id, salt, key, held.serial, None)
+    let courier = Courier::new(timing, identity.id, salt, key, held.serial, None);
+    Changeover::new(fleet.clone(), identity.id, held.serial, Some(courier))
 }
 
 impl<F: Nor> Host for Rover<F> {
@@ -217,21 +255,20 @@ impl<F: Nor> Host for Rover<F> {
                 last => self.proof.follow(last, run, false),
             }
         }
-        if slot == timing.slots_per_run {
-            self.end_run().expect("the keys are saved");
-        }
-        if self.identity.held.len() > 1 {
-            let has_changed = self.change_over(now).expect("the next epoch opens");
-            // The time was the old calendar's, so the board reads it anew.
-            if has_changed {
-                return;
-            }
+        let is_deadline = slot == timing.slots_per_run;
+        // The time was the old calendar's, so the board reads it anew.
+        if self.change_over(now).expect("the next epoch opens") {
+            return;
         }
         self.node.advance(now);
         if is_silent {
             (self.node.heard_run().into_iter()).for_each(|it| self.node.prove_clock(it));
             self.save();
             while self.node.poll_event().is_some() {}
+        }
+        if is_deadline {
+            self.end_run().expect("the keys are saved");
+            self.change_over(now).expect("the next epoch opens");
         }
     }
 
@@ -270,7 +307,15 @@ impl<F: Nor> Host for Rover<F> {
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
         match !self.is_shut_out && self.node.opens(slot) {
             true => self.node.hear(slot, frame),
-            false => self.courier.hear(self.node.keys(), slot, frame),
+            false => self.changes.hear(&self.node, slot, frame),
         }
+    }
+
+    fn searches(&mut self) -> bool {
+        self.changes.searches()
+    }
+
+    fn overhear(&mut self, frame: &[u8]) {
+        self.changes.overhear(frame);
     }
 }

@@ -34,6 +34,9 @@ const FORGOTTEN: u8 = 131;
 /// A proof of the clock that is under way.
 pub(crate) const PROOF: Key = (132, 0);
 
+/// The serial of the last epoch to be confirmed.
+pub(crate) const CONFIRMED: Key = (PROOF.0, 1);
+
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.
 #[derive(Default, Serialize, Deserialize)]

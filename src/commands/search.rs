@@ -81,6 +81,7 @@ impl Search {
         let store = ["", " --store redb"][usize::from(self.store == StoreKind::Redb)];
         let flags = [
             (it.epochs, " --epochs"),
+            (it.changes, " --changes"),
             (it.cells, " --cells"),
             (it.orders, " --orders"),
             (it.own_entries, " --own-entries"),

@@ -165,25 +165,6 @@ fn a_station_that_plans_no_more_runs_keeps_no_schedule_of_its_last() {
     capture(&fleet, 5, &[draws]);
 }
 
-#[test]
-fn a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory() {
-    let mut fleet = Fleet::huddled();
-    let tree_keys = read(&fleet, 0, "announcement-keys");
-    let old = Vec::from_iter(tree_keys.as_rchunks().1.iter().rev().take(15).copied());
-    fleet.make("wrong", "fleet", 6, "--over-the-air --retire 0");
-    fleet.give([1], "wrong");
-    fleet.play(1..=6);
-    let identity = fleet.dir().join("fleet/station-0/identity");
-    assert!(fleet.alarms(0).contains("cannot join"));
-    fleet.restart(0);
-    fleet.erase("wrong");
-    fleet.make("right", "fleet", 13, "--over-the-air");
-    fleet.give([1], "right");
-    let run = fleet.play_until(7..40, |_| !identity.join("epoch-0").exists());
-    fleet.await_epoch(0, 2);
-    capture(&fleet, run + 2, &old);
-}
-
 /// The run, which is before 128, that the keys on the disk of station `id` are at.
 fn keys_run(fleet: &Fleet, id: usize) -> u64 {
     let file = format!("fleet/station-{id}/identity/epoch-0/keys");

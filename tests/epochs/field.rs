@@ -38,7 +38,9 @@ impl Fleet {
     /// Plays from `next_run` through the first run of a `change`, and sees that every run commits.
     pub fn see_through(&mut self, next_run: u64, change: &Value) -> u64 {
         let first_run = change["first_run"].as_u64().unwrap();
-        assert!(first_run < next_run + 3, "{change}");
+        // A theft is in force with the third run. A move is longer, and takes two to cross.
+        let is_move = change["unserved"].is_object();
+        assert!(first_run < next_run + 3 + u64::from(is_move), "{change}");
         for run in next_run..=first_run {
             if run == first_run {
                 self.field_new_hardware(change);
@@ -173,8 +175,8 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     // The first keeps the old ground.
     let run = fleet.see_through(2, &fleet.change("move fleet --ground on.csv"));
     fleet.play_through(run + 1);
-    fleet.change("move fleet --ground on.csv");
-    fleet.play(run + 2..=run + 3);
+    let last = fleet.change("move fleet --ground on.csv");
+    fleet.play(run + 2..=last["first_run"].as_u64().unwrap());
     let theft = crate::common::json(fleet.dir(), "fleet stolen fleet 3 --via fleet/station-7");
     assert_eq!(theft["changes"]["retired"], json!([3]));
 
@@ -205,9 +207,10 @@ fn a_theft_takes_force_once_the_only_station_that_has_it_is_back() {
     for via in [5, ROVERS] {
         let (fleet, mut command) = after_a_theft_that_reached_only(via);
         fleet.run("steer air heal");
-        fleet.play(5..=7);
-        assert_eq!(fleet.result(0, 5)["follows"], 4);
-        for run in [6, 7] {
+        // One run spreads it, and in the next the relays say that they hold it.
+        fleet.play(5..=8);
+        (5..=6).for_each(|run| assert_eq!(fleet.result(0, run)["count"], ROVERS));
+        for run in [7, 8] {
             let result = fleet.result(0, run);
             assert_eq!(result["sum"], 255 - 8, "via {via}");
             assert_eq!(result["relays_down"], json!([]));
@@ -240,14 +243,17 @@ fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_
 }
 
 #[test]
-#[should_panic(expected = "two epochs share the air")]
-fn known_issue_the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
+fn the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
     let fleet = in_the_field();
     fleet.run("fleet stolen fleet 3 --via fleet/station-8");
     fleet.run("steer air cut 8 9 10 11 12");
     fleet.play(2..=5);
     let [small, large] = [9, 0].map(|id| fleet.status(id)["epoch"].take());
-    assert!(small == large, "two epochs share the air");
+    assert_eq!([small, large], [0, 0]);
+    fleet.run("steer air heal");
+    fleet.play(6..=8);
+    assert_eq!(fleet.result(0, 7)["count"], ROVERS);
+    assert_eq!(fleet.result(0, 8)["sum"], 255 - 8);
 }
 
 #[test]

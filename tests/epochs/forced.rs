@@ -73,7 +73,10 @@ fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_lon
     assert!(!fleet.takes_inputs(4) && fleet.takes_inputs(5));
     assert_eq!(fleet.status(4)["epoch"], 1);
     fleet.make("third", "second", 500, AIR);
-    fleet.refuses("rekey fleet/station-4 --from third/announcement", "retired");
+    fleet.refuses(
+        "rekey fleet/station-4 --from third/announcement --catch-up",
+        "retired",
+    );
     fleet.restart(4);
     assert!(!fleet.takes_inputs(4));
 }
@@ -166,10 +169,10 @@ fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
     fleet.erase("now");
     fleet.make("soon", "fleet", 3, AIR);
     let line = format!("rekey fleet/station-{ROVERS} --from soon --catch-up");
-    assert!(fleet.run(&line).contains("keeps it to itself"));
+    fleet.run(&line);
     fleet.play(2..=20);
     let mut others = fleet.stations.keys().filter(|&&id| id != ROVERS);
-    assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
+    assert!(others.all(|&id| fleet.status(id)["epoch"] == fleet.status(0)["epoch"]));
     assert!((2..=20).all(|run| fleet.result(4, run)["count"].as_u64() >= Some(7)));
 }
 
@@ -201,7 +204,7 @@ fn an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed(
 #[test]
 fn a_stopped_relay_that_is_forced_into_an_epoch_draws_no_neighbour_after_it() {
     let mut fleet = Fleet::counted_fence();
-    force_on_a_stopped_relay(&mut fleet, ROVERS, 1, 7);
+    assert_eq!(force_on_a_stopped_relay(&mut fleet, ROVERS, 1, 7), [0]);
 }
 
 #[test]
@@ -211,10 +214,16 @@ fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() 
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=0);
-    force_on_a_stopped_relay(&mut fleet, 80, 2, 76);
+    assert_eq!(force_on_a_stopped_relay(&mut fleet, 80, 2, 76), [1]);
 }
 
-fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, members: u64) {
+/// Returns the epochs that the other stations end in.
+fn force_on_a_stopped_relay(
+    fleet: &mut Fleet,
+    relay: usize,
+    first_run: u64,
+    members: u64,
+) -> Vec<Value> {
     fleet.make("soon", "fleet", first_run, AIR);
     fleet.stations.remove(&relay);
     fleet.give([relay], "soon --catch-up");
@@ -227,8 +236,10 @@ fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, mem
             "the fleet is split in run {run}: {count:?}"
         );
     }
-    let mut others = fleet.stations.keys().filter(|&&id| id != relay);
-    assert!(others.all(|&id| fleet.status(id)["epoch"] == 0));
+    let others = fleet.stations.keys().filter(|&&id| id != relay);
+    let mut epochs = Vec::from_iter(others.map(|&id| fleet.status(id)["epoch"].take()));
+    epochs.dedup();
+    epochs
 }
 
 #[test]
@@ -236,18 +247,19 @@ fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
     let mut fleet = Fleet::provision("one-speaker");
     fleet.count_each();
     fleet.make("soon", "fleet", 2, AIR);
-    let said = fleet.run("rekey fleet/station-0 --from soon --catch-up");
-    assert!(said.contains("keeps it to itself"), "{said}");
+    fleet.refuses("rekey fleet/station-0 --from soon", "too soon");
+    fleet.give([0], "soon --catch-up");
     fleet.play(1..=3);
     assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 0));
     assert_eq!(fleet.result(4, 3)["count"], ROVERS - 1);
 
-    fleet.make("later", "soon", 14, AIR);
+    fleet.erase("soon");
+    fleet.make("later", "fleet", 14, AIR);
     fleet.stations.remove(&7);
     fleet.give([7], "later --catch-up");
     fleet.start_station(7);
     fleet.play(4..=14);
-    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 2));
+    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] != 0));
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn a_relay_that_moves_gets_the_keys_of_its_new_stretch_and_forgets_the_old() {
     fleet.run("provision mesh --out next --after fleet --over-the-air --first-run 30");
     // It may miss that epoch.
     fleet.run("provision mesh --out last --after next --over-the-air --first-run 40");
-    fleet.give([0, ROVERS], "last");
+    fleet.give([0, ROVERS], "last --catch-up");
     let [rover, relay] = [0, ROVERS].map(|id| keys(&fleet, id, 2));
     for square in stretch(&fleet) {
         assert_eq!(

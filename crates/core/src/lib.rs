@@ -69,11 +69,12 @@ pub use node::standby_carrier::StandbyCarrier;
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
-pub use rekey::announcement::{
-    ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, Trailer, serial_of,
-};
+pub use rekey::announcement::{ANNOUNCEMENT_LAYOUT, Enclosure, Outfit, Recipient, Trailer};
 pub use rekey::terrain::{Terrain, TerrainPatch};
-pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, abridge, unabridge};
+pub use rekey::{
+    Courier, Fountain, MAX_ANNOUNCEMENT_LEN, MAX_EPOCH, Pieces, Serial, abridge, serial_of,
+    unabridge,
+};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,

@@ -29,6 +29,9 @@ pub struct Trial {
     /// Also change the epoch, and retire and reinstate rovers
     #[arg(long)]
     pub epochs: bool,
+    /// Play changes of the fleet over the air, with rival operators, in place of the other faults
+    #[arg(long)]
+    pub changes: bool,
     /// Put the rovers in a fence, whose relays fail too
     #[arg(long)]
     pub cells: bool,
@@ -60,6 +63,9 @@ pub struct Trial {
 impl Trial {
     /// Plays the history on stores of kind `D`.
     pub fn play<D: Drive>(self) -> TrialReport {
+        if self.changes {
+            return crate::changes::play(self);
+        }
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let mut setup = match self.cells {
             true => meshes::draw_fenced(self.stations.map(usize::from), &mut rng),

@@ -178,6 +178,7 @@ impl Draft {
     fn of(change: &Change, via: &Via, folders: &OperatorFolders) -> Result<Self> {
         let (edit, parent) = (Edit::of(change, via, folders)?, &via.parent);
         let mut roster = edit.roster(via.next_run()? + 1, via)?;
+        roster.is_theft = matches!(change, Change::Stolen { .. });
         via.check_stays_in(&roster)?;
         let whole = trial_announcement(parent, &roster, edit.site.as_ref(), &edit.changes)?;
         let fleet = parent.roster.fleet(via.catalog)?;

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, RadioClock, Recovery, Spreading, catch_up, epoch_of,
-    epochs_held, hand_announcement, install_epoch, mark_next_epoch, ratchet_beside,
+    Folder, Installed, OperatorFolder, RadioClock, Recovery, catch_up, check_time_to_spread,
+    epoch_of, epochs_held, hand_announcement, install_epoch, mark_next_epoch, ratchet_beside,
     replace_lost_epochs, station_of,
 };
 use serde_json::json;
@@ -41,18 +41,10 @@ impl Rekey {
         let was_in = epoch_of(&folder).unwrap_or(0);
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, catalog);
-            let (next, spreading) =
-                next.with_context(|| format!("cannot install {}", from.display()))?;
-            let advice = match spreading {
-                Spreading::PassedOn => {
-                    "The station passes it on over the air, and its status shows who has it"
-                }
-                Spreading::Withheld => {
-                    "That is too soon for it to spread, so the station keeps it to itself: give it to every other one that lacks it"
-                }
-                Spreading::Undecided => {
-                    "Once the station has the time, it passes it on only if it can still reach every other"
-                }
+            let next = next.with_context(|| format!("cannot install {}", from.display()))?;
+            let advice = match self.catch_up {
+                true => "The station begins it then, whether or not the others do",
+                false => "The station passes it on over the air, and its status shows who has it",
             };
             (next, advice.to_owned())
         } else {
@@ -81,10 +73,10 @@ impl Rekey {
         folder: &Folder,
         file: &Path,
         catalog: &Catalog,
-    ) -> Result<(Installed, Spreading)> {
+    ) -> Result<Installed> {
         let (bytes, next_run) = (fs::read(file)?, next_run_of(folder));
         let installed = if self.catch_up {
-            let runs = (next_run, last_run_with_fleet(folder));
+            let runs = last_run_with_fleet(folder);
             let fresh = ratchet_beside(file, &bytes);
             let status = folder.client().status();
             let recovery = Recovery {
@@ -100,7 +92,10 @@ impl Rekey {
                 !is_silent || epochs_held(folder, catalog)?[0].lost_cover().is_some(),
                 "this station is silent, so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up"
             );
-            hand_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
+            if let Some(next_run) = next_run {
+                check_time_to_spread(folder, &bytes, next_run, catalog)?;
+            }
+            hand_announcement(folder, &bytes, catalog)
         };
         // A station that it shuts out must learn that too.
         installed.inspect_err(|_| drop(folder.client().reload()))

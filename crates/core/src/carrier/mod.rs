@@ -141,11 +141,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         false
     }
 
-    /// See [`Node::root_holds`](crate::Node::root_holds).
-    fn root_holds(&self, _: crate::Serial, _announcement: &[u8]) -> bool {
-        false
-    }
-
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         Vec::new()
     }

@@ -23,7 +23,7 @@ use crate::chain::{Epoch, quorum_of};
 use crate::fence::Index;
 use crate::fence::timetable::{Layout, Timetable};
 use crate::{
-    Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
+    Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, Run, ScheduleKind, StationId, Timing,
 };
 
 /// Every fence allows for rovers that move at least this fast while they are invited.
@@ -41,6 +41,10 @@ pub struct Fleet {
     fields: Vec<Field>,
     needs: Needs,
     may_drop_fields: bool,
+    /// The places in the fence of its [oldest stations](Self::is_most_of_the_fence). Empty if that is all.
+    oldest: Vec<Index>,
+    /// At least 1.
+    rest: u8,
     fence: Option<Arc<Layout>>,
     timetable: Option<Arc<Timetable>>,
     /// Each station's place in the fence, by id.
@@ -169,6 +173,8 @@ impl Fleet {
             algorithm,
             fields,
             may_drop_fields: false,
+            oldest: Vec::new(),
+            rest: 1,
             commons: None,
             powers: fence
                 .as_ref()
@@ -213,6 +219,24 @@ impl Fleet {
     /// The roster epoch, from 0.
     pub fn epoch(&self) -> u32 {
         self.link.number
+    }
+
+    /// The same fleet, playing only one run in `rest`. The others abort off the air.
+    pub fn resting(self: Arc<Self>, rest: u8) -> Arc<Self> {
+        Arc::new(Fleet {
+            rest: rest.max(1),
+            ..Arc::unwrap_or_clone(self)
+        })
+    }
+
+    /// The periods from one run that is played to the next.
+    pub fn rest(&self) -> Run {
+        self.rest.into()
+    }
+
+    /// Whether `run` is on the air.
+    pub fn plays(&self, run: Run) -> bool {
+        run.is_multiple_of(self.rest())
     }
 
     /// Each station's role, by id.

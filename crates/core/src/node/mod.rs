@@ -284,12 +284,7 @@ impl Node {
         (self.carrier.as_ref()).is_some_and(|it| it.was_delivered(serial, bytes))
     }
 
-    /// In a run on a fence, whether its root is another station, and has named this announcement.
-    pub fn root_holds(&self, serial: crate::Serial, bytes: &[u8]) -> bool {
-        (self.carrier.as_ref()).is_some_and(|it| it.root_holds(serial, bytes))
-    }
-
-    /// The stations that the last run on a fence heard to hold an `announcement`. A relay knows of no rover.
+    /// The stations that a fence's run, or else its last, has heard to hold an `announcement`. A relay knows of no rover.
     pub fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
         (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))
     }
@@ -388,6 +383,16 @@ impl Node {
         &self.keys
     }
 
+    /// The radio's clock, if the station is in step with it.
+    pub fn time(&self) -> Option<Time> {
+        self.now.filter(|_| self.in_step)
+    }
+
+    /// How far the last run that it played got.
+    pub fn last_report(&self) -> Option<&crate::RunReport> {
+        self.carrier.as_ref()?.last_report()
+    }
+
     /// The run that the station takes part in, until it closes.
     pub fn playing(&self) -> Option<Run> {
         self.playing
@@ -417,7 +422,7 @@ impl Node {
         let progress = self.active().map(Carrier::progress).unwrap_or_default();
         let totals = self.account.input();
         NodeStatus {
-            time: self.now.filter(|_| self.in_step),
+            time: self.time(),
             recovering: self.account.is_recovering(),
             epoch: self.fleet.epoch(),
             dropped: self.account.saver.keeper.log.dropped,
@@ -428,10 +433,7 @@ impl Node {
             voted: progress.voted,
             invited: progress.invited,
             decided: self.active().is_some_and(Carrier::is_decided),
-            last_run: self
-                .carrier
-                .as_ref()
-                .and_then(|it| it.last_report().cloned()),
+            last_run: self.last_report().cloned(),
         }
     }
 

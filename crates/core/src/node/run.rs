@@ -22,7 +22,7 @@ impl Node {
                 self.account.skip(run);
             }
             // One run is enough for a copy, or for the machine that this is an image of, to be counted.
-            if !missed.is_empty() {
+            if missed.clone().any(|it| self.fleet.plays(it)) {
                 self.account.wake(Time::At { run, slot });
             }
         }
@@ -37,7 +37,11 @@ impl Node {
             || under_way_at_boot && slot >= self.fleet.timing().cutoff_slot;
         // An epoch's clock begins at the deadline of the number before its first run, which may be skipped.
         let plays = !may_have_outcome && run >= self.fleet.link().start.run;
-        if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
+        if plays && !self.fleet.plays(run) {
+            if self.fleet.is_rover(self.id) {
+                self.account.skip(run);
+            }
+        } else if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.

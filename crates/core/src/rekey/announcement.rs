@@ -8,26 +8,11 @@ use alloc::vec::Vec;
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::change::Ancestors;
-use crate::{Charter, Keys, PathKeys, Secrets, Serial, StationId, Terrain, TerrainPatch};
+use super::ancestors::Ancestors;
+use crate::{Charter, Keys, PathKeys, Secrets, StationId, Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
 pub const ANNOUNCEMENT_LAYOUT: u8 = 7;
-
-/// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
-const ISSUED_BITS: u32 = 44;
-
-/// The highest number that a [`Serial`] has room for.
-pub const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
-
-/// That of an `epoch` which was made at this time.
-pub fn serial_of(epoch: u32, issued_ms: u64) -> Serial {
-    (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
-}
-
-pub(crate) fn number_of(serial: Serial) -> u32 {
-    (serial >> ISSUED_BITS) as u32
-}
 
 /// What later layouts have added to an announcement. Each field reads as its default from zeros, so an
 /// earlier layout is one that ends sooner.
@@ -41,6 +26,8 @@ pub struct Trailer {
     pub rest: u8,
     /// What the operator makes the next epoch from. A station only keeps it.
     pub ledger: Vec<u8>,
+    /// Whether it shuts out hardware that was stolen.
+    pub is_theft: bool,
 }
 
 /// An announced epoch's places and keys.
@@ -77,6 +64,8 @@ pub struct Outfit {
     pub recipient: Recipient,
     /// Empty if the epoch went by hand.
     pub announcement: Vec<u8>,
+    /// As in a [`Trailer`].
+    pub rest: u8,
 }
 
 impl Charter {

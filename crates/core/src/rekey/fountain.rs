@@ -12,6 +12,7 @@ use raptorq::{
 };
 
 use super::polynomial;
+use super::serial::Serial;
 use crate::basics::IS_SMALL;
 use crate::wire::pieces::{PIECE_LEN, Piece};
 
@@ -24,9 +25,6 @@ const LONGEST_POLYNOMIAL: u16 = 8 << 10;
 
 /// With one piece more than the announcement fills, RaptorQ fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
-
-/// Orders a fleet's announcements. A later one has a higher serial.
-pub type Serial = u64;
 
 /// The source of an announcement's pieces.
 pub struct Fountain {
@@ -48,6 +46,8 @@ enum Encoder {
 pub struct Pieces {
     pub(super) serial: Serial,
     pub(super) len: u16,
+    /// Whether the last came in a beacon.
+    pub(crate) has_begun: bool,
     /// Each with how often it has been passed on.
     by_number: BTreeMap<u16, (Piece, u32)>,
 }
@@ -96,6 +96,7 @@ impl Pieces {
         Pieces {
             serial,
             len,
+            has_begun: false,
             by_number: BTreeMap::new(),
         }
     }

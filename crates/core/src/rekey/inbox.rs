@@ -4,7 +4,6 @@
 //! captured station can spoil those for the whole mesh. So the pieces from neighbours that have
 //! checked the signature are also gathered apart, and there it can spoil only its own neighbours'.
 
-use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use super::{Pieces, Serial};
@@ -15,28 +14,24 @@ const MAX_GATHERINGS: usize = 4;
 #[derive(Default)]
 pub(super) struct Inbox {
     /// The one that was last added to is last.
-    first_hand: Vec<Gathering>,
+    first_hand: Vec<Pieces>,
     /// Every piece of the latest announcement that was heard of.
     pub hearsay: Option<Pieces>,
 }
 
-struct Gathering {
-    pieces: Pieces,
-    has_begun: bool,
-}
-
 impl Inbox {
     pub fn add_first_hand(&mut self, serial: Serial, len: u16, payload: &[u8], has_begun: bool) {
-        let is_meant = |it: &Gathering| (it.pieces.serial, it.pieces.len) == (serial, len);
+        let is_meant = |it: &Pieces| (it.serial, it.len) == (serial, len);
         let mut pieces = match self.first_hand.iter().position(is_meant) {
-            Some(place) => self.first_hand.remove(place).pieces,
+            Some(place) => self.first_hand.remove(place),
             None => Pieces::new(serial, len),
         };
         pieces.add(payload);
         if self.first_hand.len() == MAX_GATHERINGS {
             self.first_hand.remove(0);
         }
-        self.first_hand.push(Gathering { pieces, has_begun });
+        pieces.has_begun = has_begun;
+        self.first_hand.push(pieces);
     }
 
     pub fn add_hearsay(&mut self, serial: Serial, len: u16, payload: &[u8]) {
@@ -49,21 +44,19 @@ impl Inbox {
 
     /// Those that beacons have brought.
     pub fn noticed(&self) -> impl Iterator<Item = &Pieces> {
-        let noticed = self.first_hand.iter().filter(|it| it.has_begun);
-        noticed.map(|it| &it.pieces)
+        self.first_hand.iter().filter(|it| it.has_begun)
     }
 
-    pub fn forget(&mut self, held: &BTreeSet<Serial>) {
-        self.first_hand
-            .retain(|it| !held.contains(&it.pieces.serial));
-        self.hearsay.take_if(|it| Some(&it.serial) <= held.last());
+    pub fn forget(&mut self, held: Serial) {
+        self.first_hand.retain(|it| it.serial != held);
+        self.hearsay.take_if(|it| it.serial <= held);
     }
 
     /// Enough pieces of an announcement. One of an epoch that has begun waits until the run `is_over`.
     pub fn take(&mut self, is_over: bool) -> Option<Pieces> {
-        let is_ready = |it: &Gathering| it.pieces.are_enough() && (is_over || !it.has_begun);
+        let is_ready = |it: &Pieces| it.are_enough() && (is_over || !it.has_begun);
         match self.first_hand.iter().position(is_ready) {
-            Some(place) => Some(self.first_hand.remove(place).pieces),
+            Some(place) => Some(self.first_hand.remove(place)),
             None => self.hearsay.take_if(|it| it.are_enough()),
         }
     }

@@ -4,10 +4,10 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals. There is one exception: a fence that has the next epoch puts that
-//! in the last beacon before it, or a station would catch up with each epoch only as it ends.
+//! bears on the frames that it seals.
 
 mod abridge;
+pub(crate) mod ancestors;
 pub(crate) mod announcement;
 mod fountain;
 mod header;
@@ -15,13 +15,13 @@ mod inbox;
 mod pace;
 mod polynomial;
 mod roll;
+pub(crate) mod serial;
 pub(crate) mod terrain;
 
 pub use abridge::{abridge, unabridge};
-pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
+pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
+pub use serial::{MAX_EPOCH, Serial, serial_of};
 
-use alloc::boxed::Box;
-use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use self::header::{Content, Header};
@@ -29,7 +29,6 @@ use self::inbox::Inbox;
 use self::roll::Roll;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
-use crate::fence::timetable::ANNOUNCEMENT_LEN;
 use crate::wire::pieces::pieces_in;
 use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
@@ -46,42 +45,24 @@ pub struct Courier {
     id: StationId,
     salt: u64,
     lasting: Cipher,
-    /// That of an epoch by hand which waits. An announcement may bring it forward.
-    awaited: Option<Box<Cipher>>,
     of_run: Option<(Run, Cipher)>,
     /// That of the epoch in force.
     serial: Serial,
-    /// Those of the later epochs that the station holds.
-    held: BTreeSet<Serial>,
-    /// Those that it has had, and would never play.
-    declined: BTreeSet<Serial>,
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.
     withheld: Option<Fountain>,
-    successor: Option<Successor>,
-    /// From the one that starts first.
-    waiting: Vec<Next>,
-    /// The place among those of the one that this run spreads.
-    turn: usize,
-    run: Option<Run>,
+    next: Option<Next>,
     inbox: Inbox,
 }
 
+/// The announcement that the station passes on.
 struct Next {
     fountain: Fountain,
     roll: Roll,
-    /// The runs for which it has yet to have the air to itself.
-    runs_owed: Run,
     /// Whether a relay has been heard to deliver it, or another station to have it or be in its epoch.
     is_spread: bool,
-}
-
-/// The epoch that the station will play next.
-struct Successor {
-    whole: Fountain,
-    first_run: Run,
-    /// Whether this run's beacon carries it.
-    is_due: bool,
+    /// Whether a beacon has carried it since that was last asked.
+    is_sighted: bool,
 }
 
 /// What a slot can do for an announcement.
@@ -108,17 +89,11 @@ impl Courier {
             id,
             salt,
             lasting: Cipher::new(&Key(*lasting_key)),
-            awaited: None,
             of_run: None,
             serial,
-            held: BTreeSet::new(),
-            declined: BTreeSet::new(),
             current,
             withheld: None,
-            successor: None,
-            waiting: Vec::new(),
-            turn: 0,
-            run: None,
+            next: None,
             inbox: Inbox::default(),
         }
     }
@@ -129,50 +104,9 @@ impl Courier {
         self.withheld = self.current.take();
     }
 
-    /// Passes on a withheld announcement from now on, if its epoch `has_the_fleet`.
-    pub fn release(&mut self, has_the_fleet: impl FnOnce() -> bool) {
-        if let Some(fountain) = self.withheld.take_if(|_| has_the_fleet()) {
-            self.current = Some(fountain);
-        }
-    }
-
-    /// Says which later epochs the station holds. It gathers every other, and passes no other on.
-    pub fn expect(&mut self, held: impl IntoIterator<Item = Serial>) {
-        self.held = held.into_iter().collect();
-        self.waiting
-            .retain(|it| self.held.contains(&it.fountain.serial));
-        self.inbox.forget(&self.held);
-        self.choose_turn();
-    }
-
-    /// Also listens for beacons under the `lasting_key` of an epoch by hand that waits.
-    pub fn await_beacons(&mut self, lasting_key: Option<&[u8; 32]>) {
-        self.awaited = lasting_key.map(|it| Box::new(Cipher::new(&Key(*it))));
-    }
-
-    /// Gives a fixed station the whole announcement of the epoch that it will play next, and its first run.
-    pub fn hold_successor(&mut self, next: Option<(Fountain, Run)>) {
-        self.successor = next.map(|(whole, first_run)| Successor {
-            whole,
-            first_run,
-            is_due: false,
-        });
-    }
-
-    /// Has the last beacon before that epoch carry it, if the [root has it](crate::Node::root_holds). All
-    /// relays then do. Any sooner, those that had it would show where it entered the fence.
-    pub fn choose_beacon(&mut self, root_holds: impl FnOnce(Serial, &[u8]) -> bool) {
-        if let Some(next) = &mut self.successor {
-            let mut short = self.waiting.iter().map(|it| &it.fountain);
-            next.is_due = self.run.is_some_and(|run| run + 1 == next.first_run)
-                && (short.find(|it| it.serial == next.whole.serial))
-                    .is_some_and(|it| root_holds(it.serial, &it.bytes));
-        }
-    }
-
-    fn beacon(&self) -> Option<&Fountain> {
-        let next = self.successor.as_ref().filter(|it| it.is_due);
-        next.map(|it| &it.whole).or(self.current.as_ref())
+    /// Passes on a withheld announcement from now on.
+    pub fn release(&mut self) {
+        self.current = self.withheld.take().or(self.current.take());
     }
 
     /// The pieces that beacons have brought so far, for [`Self::resume`]. It is empty if there are none.
@@ -192,104 +126,65 @@ impl Courier {
         }
     }
 
-    /// Gathers no more of an epoch that the station would never play.
-    pub fn decline(&mut self, serial: Serial) {
-        self.declined.insert(serial);
-    }
-
-    /// Passes on a waiting epoch's announcement from now on. Each has the air to itself for the `runs`
-    /// that it takes to spread, from the earliest, and after that they take turns.
-    pub fn pass_on(&mut self, fountain: Fountain, runs: Run) {
-        self.held.insert(fountain.serial);
-        self.inbox.forget(&self.held);
-        match self.place_of(fountain.serial) {
-            // It may be abridged by another one now.
-            Ok(place) => self.waiting[place].fountain = fountain,
-            Err(place) => {
-                let next = Next {
-                    fountain,
-                    roll: Roll::new(self.timing.stations),
-                    runs_owed: runs + 1,
-                    is_spread: false,
-                };
-                self.waiting.insert(place, next);
-                self.choose_turn();
-            }
+    /// Passes on the `next` epoch's announcement from now on, and no other.
+    pub fn pass_on(&mut self, next: Option<Fountain>) {
+        let serial = next.as_ref().map(|it| it.serial);
+        if serial != self.next.as_ref().map(|it| it.fountain.serial) {
+            serial.inspect(|&it| self.inbox.forget(it));
+            self.next = next.map(|fountain| Next {
+                fountain,
+                roll: Roll::new(self.timing.stations),
+                is_spread: false,
+                is_sighted: false,
+            });
         }
     }
 
-    /// Follows the clock to `run`.
-    pub fn advance_to(&mut self, run: Run) {
-        if self.run.replace(run).is_some_and(|it| it != run) {
-            if let Some(last) = self.waiting.get_mut(self.turn) {
-                last.runs_owed = last.runs_owed.saturating_sub(1);
-            }
-            self.choose_turn();
-        }
+    /// That announcement, for [`Node::announce`](crate::Node::announce).
+    pub(crate) fn blob(&self) -> Option<(Serial, &[u8])> {
+        (self.next.as_ref()).map(|it| (it.fountain.serial, &it.fountain.bytes[..]))
     }
 
-    fn choose_turn(&mut self) {
-        let owed = self.waiting.iter().position(|it| it.runs_owed > 0);
-        self.turn = owed.unwrap_or(self.run.unwrap_or(0) as usize % self.waiting.len().max(1));
-    }
-
-    fn place_of(&self, serial: Serial) -> Result<usize, usize> {
-        self.waiting
-            .binary_search_by_key(&serial, |it| it.fountain.serial)
-    }
-
-    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce). A short one that has not
-    /// spread goes with it, in the time that it leaves.
-    pub fn blobs(&self) -> Vec<(Serial, &[u8])> {
-        let turn = self.waiting.get(self.turn);
-        let mut others = (self.waiting.iter().enumerate()).filter(|it| it.0 != self.turn);
-        let next = (others.find_map(|(_, it)| (!it.is_spread).then_some(it)))
-            .filter(|it| it.fountain.bytes.len() <= ANNOUNCEMENT_LEN);
-        let both = turn.into_iter().chain(next).map(|it| &it.fountain);
-        both.map(|it| (it.serial, &it.bytes[..])).collect()
-    }
-
-    /// Notes each announcement that [`was_delivered`](crate::Node::was_delivered).
-    pub fn note_deliveries(&mut self, was_delivered: impl Fn(Serial, &[u8]) -> bool) {
-        for it in self.waiting.iter_mut().filter(|it| !it.is_spread) {
+    /// Notes whether it [`was_delivered`](crate::Node::was_delivered).
+    pub(crate) fn note_delivery(&mut self, was_delivered: impl Fn(Serial, &[u8]) -> bool) {
+        if let Some(it) = self.next.as_mut().filter(|it| !it.is_spread) {
             it.is_spread = was_delivered(it.fountain.serial, &it.fountain.bytes);
         }
     }
 
-    /// Adds each announcement's [`holders`](crate::Node::holders) to its roll.
-    pub fn enrol(&mut self, holders: impl Fn(&[u8]) -> Vec<StationId>) {
-        for next in &mut self.waiting {
+    /// Adds its [`holders`](crate::Node::holders) to its roll.
+    pub(crate) fn enrol(&mut self, holders: impl Fn(&[u8]) -> Vec<StationId>) {
+        if let Some(next) = &mut self.next {
             (holders(&next.fountain.bytes).into_iter()).for_each(|id| next.roll.insert(id));
         }
     }
 
-    /// Whether the station has had that announcement.
-    pub fn knows(&self, serial: Serial) -> bool {
-        serial <= self.serial || self.held.contains(&serial) || self.declined.contains(&serial)
+    /// Whether another station has been heard to have it.
+    pub fn is_spread(&self) -> bool {
+        self.next.as_ref().is_some_and(|it| it.is_spread)
     }
 
-    /// Whether the fleet has been heard to have this waiting epoch.
-    pub fn is_spread(&self, serial: Serial) -> bool {
-        (self.place_of(serial)).is_ok_and(|it| self.waiting[it].is_spread)
+    /// Whether a beacon has carried it since the last call.
+    pub(crate) fn take_sighting(&mut self) -> bool {
+        (self.next.as_mut()).is_some_and(|it| core::mem::take(&mut it.is_sighted))
     }
 
-    /// The latest epoch that the station holds.
-    pub fn latest(&self) -> Serial {
-        self.held
-            .last()
-            .map_or(self.serial, |&it| it.max(self.serial))
+    /// Tells the others that this station has saved it.
+    pub fn answer_roll(&mut self) {
+        self.next.iter_mut().for_each(|it| it.roll.insert(self.id));
     }
 
-    /// Tells the others that this station has saved that epoch.
-    pub fn answer_roll(&mut self, serial: Serial) {
-        if let Ok(place) = self.place_of(serial) {
-            self.waiting[place].roll.insert(self.id);
-        }
+    /// Whether station `id` is known to have saved it. None unless this one passes one on.
+    pub fn has_answered(&self, id: StationId) -> Option<bool> {
+        Some(self.next.as_ref()?.roll.contains(id))
     }
 
-    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on.
-    pub fn has_answered(&self, serial: Serial, id: StationId) -> Option<bool> {
-        Some(self.waiting[self.place_of(serial).ok()?].roll.contains(id))
+    fn next_with(&mut self, serial: Serial) -> Option<&mut Next> {
+        self.next.as_mut().filter(|it| it.fountain.serial == serial)
+    }
+
+    fn knows(&self, serial: Serial) -> bool {
+        serial <= self.serial || self.blob().is_some_and(|it| it.0 == serial)
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -304,8 +199,8 @@ impl Courier {
         let Some(lane) = self.lane(slot, frame) else {
             return false;
         };
-        let has_news = !self.waiting.is_empty() || self.inbox.hearsay.is_some();
-        if !(lane == Lane::Public && self.beacon().is_some() || has_news && is_spare()) {
+        let has_news = self.next.is_some() || self.inbox.hearsay.is_some();
+        if !(lane == Lane::Public && self.current.is_some() || has_news && is_spare()) {
             return false;
         }
         let position = [slot, self.id.into(), self.salt];
@@ -334,9 +229,9 @@ impl Courier {
             Some(Header { serial, content })
         };
         if lane == Lane::Public {
-            return pieces(self.beacon()?, payload);
+            return pieces(self.current.as_ref()?, payload);
         }
-        let roll_around = match (self.waiting.get(self.turn), &mut self.inbox.hearsay) {
+        let roll_around = match (self.next.as_ref(), &mut self.inbox.hearsay) {
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
             _ if for_run % 2 == 0 => return None,
             (next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
@@ -347,7 +242,7 @@ impl Courier {
             _ => (for_roll % ROLL_SHARE == 0)
                 .then(|| u16::from_be_bytes([high, low]) % self.timing.stations as u16),
         };
-        let next = self.waiting.get(self.turn)?;
+        let next = self.next.as_ref()?;
         let Some(id) = roll_around else {
             return pieces(&next.fountain, payload);
         };
@@ -365,8 +260,8 @@ impl Courier {
         }
     }
 
-    /// Takes a frame that was received at any time. Returns whether it is the beacon of an epoch that the
-    /// station lacks. The lasting key must let a retired rover start nothing that spreads, so this makes
+    /// Takes a frame that was received at any time. Returns whether it is the beacon of a later
+    /// epoch. The lasting key must let a retired rover start nothing that spreads, so this makes
     /// no hearsay.
     pub fn overhear(&mut self, frame: &[u8]) -> bool {
         let Some((
@@ -376,7 +271,6 @@ impl Courier {
             },
             payload,
         )) = open(&self.lasting, BEACON_NONCE, frame)
-            .or_else(|| open(self.awaited.as_ref()?, BEACON_NONCE, frame))
         else {
             return false;
         };
@@ -385,12 +279,12 @@ impl Courier {
         let is_passed_on =
             |it: &mut Fountain| is_on_fence && it.serial == serial && it.has(&payload);
         self.current = (self.withheld.take_if(is_passed_on)).or(self.current.take());
-        if let Ok(place) = self.place_of(serial) {
-            self.waiting[place].is_spread = true;
+        if let Some(next) = self.next_with(serial) {
+            (next.is_spread, next.is_sighted) = (true, true);
         } else if !self.knows(serial) {
             self.inbox.add_first_hand(serial, len, &payload, true);
         }
-        !self.knows(serial)
+        serial > self.serial
     }
 
     fn hear_gossip(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) -> Option<()> {
@@ -398,19 +292,19 @@ impl Courier {
         let (Header { serial, content }, payload) = open(cipher, nonce, frame)?;
         match content {
             Content::Roll { offset } => {
-                let place = self.place_of(serial).ok()?;
-                self.waiting[place].roll.merge(offset, &payload);
-                self.waiting[place].is_spread = true;
+                let next = self.next_with(serial)?;
+                next.roll.merge(offset, &payload);
+                next.is_spread = true;
             }
-            Content::Pieces { .. } if let Ok(place) = self.place_of(serial) => {
-                self.waiting[place].is_spread = true;
+            Content::Pieces { .. } if let Some(next) = self.next_with(serial) => {
+                next.is_spread = true
             }
             _ if self.knows(serial) => {}
             Content::Pieces { len } | Content::Hearsay { len } => {
                 if matches!(content, Content::Pieces { .. }) {
                     self.inbox.add_first_hand(serial, len, &payload, false);
                 }
-                if serial > self.latest() {
+                if self.blob().is_none_or(|it| serial > it.0) {
                     self.inbox.add_hearsay(serial, len, &payload);
                 }
             }
@@ -471,8 +365,8 @@ mod tests {
         let bytes = postcard::to_allocvec(&secrets).unwrap();
         pin("epoch-keys", &bytes);
         let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
-        courier.pass_on(Fountain::new(3, &bytes).unwrap(), 1);
-        courier.answer_roll(3);
+        courier.pass_on(Fountain::new(3, &bytes));
+        courier.answer_roll();
         let keys = Keys::new(&[4; 32], 70);
         for (name, slots) in [("epoch-to-come", 0..40), ("epoch-in-force", 701..702)] {
             let frame = |slot| {

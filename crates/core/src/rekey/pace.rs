@@ -14,7 +14,8 @@ impl Allowance {
     pub fn of(fleet: &Fleet, len: u16) -> Self {
         if let Some(timetable) = fleet.timetable() {
             let least = timetable.runs_to_deliver(len.into());
-            let runs = least.next_multiple_of(2);
+            // In one more the relays say that they hold it.
+            let runs = (least + 1) * fleet.rest();
             return Allowance {
                 runs,
                 alone: if least == 1 { 1 } else { runs },
@@ -24,7 +25,7 @@ impl Allowance {
         let timing = fleet.timing();
         let frames = needed_pieces(len).div_ceil(pieces_in(timing.frame_len).max(1)) as u64;
         let to_send = (frames * LAPS_A_FRAME).div_ceil(timing.slots_per_run / timing.lap_slots);
-        let runs = runs_to_cross(fleet) + to_send;
+        let runs = (runs_to_cross(fleet) + to_send).max(2) * fleet.rest();
         // Apertures spare many frames however deep the mesh is, and one run has been enough in trials.
         let is_roomy = fleet.class().schedule == ScheduleKind::Apertures;
         Allowance {

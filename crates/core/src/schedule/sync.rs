@@ -16,8 +16,6 @@ pub struct SyncWords {
     /// It serves nothing else, so a modem may hold it.
     key: [u8; 32],
     beacon: Option<u32>,
-    #[serde(skip)]
-    sought: Option<u32>,
 }
 
 impl SyncWords {
@@ -25,20 +23,7 @@ impl SyncWords {
     /// has one.
     pub fn new(keys: &Keys, beacon: Option<u32>) -> Self {
         let key = keys.sync_key().0;
-        SyncWords {
-            key,
-            beacon,
-            sought: None,
-        }
-    }
-
-    /// Has a search listen for any `other` beacon than this epoch's.
-    #[must_use]
-    pub fn seeking(self, other: Option<u32>) -> Self {
-        SyncWords {
-            sought: other,
-            ..self
-        }
+        SyncWords { key, beacon }
     }
 
     /// The beacon has one word for as long as its [`Courier`](crate::Courier)'s key lasts, since a
@@ -50,7 +35,7 @@ impl SyncWords {
 
     /// The word to listen for between runs.
     pub fn beacon(&self) -> Option<u32> {
-        self.sought.or(self.beacon)
+        self.beacon
     }
 
     /// The word that starts each frame of `slot`, from bit 0, and that each receiver listens for.

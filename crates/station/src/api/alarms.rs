@@ -1,12 +1,13 @@
 //! What is wrong with a station as it stands. The [journal](super::journal) adds what has happened.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{DiskTask, Shared, State, hearing};
-use crate::fleet::{BY_HAND, unsaved};
+use crate::fleet::{BY_HAND, Identity, unsaved};
 
 /// Lost frames may shut a cell for fewer runs in a row.
 const RUNS_SHUT: u32 = 3;
@@ -50,7 +51,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
     ];
-    let (identity, next) = (state.identity.clone(), state.next.clone());
+    let (identity, next) = (state.identity.clone(), state.next().cloned());
     let last_run = state.last_run;
     drop(state);
     // An epoch's files are erased when it ends, or when the next takes the place of lost ones.
@@ -88,16 +89,18 @@ fn lone_relay(state: &State) -> Option<String> {
 }
 
 fn lone_epoch(state: &State) -> Option<String> {
-    if let Some(late) = (state.unspread.iter()).find(|it| Some(it.first_run()) <= state.last_run) {
+    let is_late =
+        |it: &&Arc<Identity>| state.next().is_none() && Some(it.first_run()) <= state.last_run;
+    if let Some(late) = state.pending.as_ref().filter(is_late) {
         return Some(format!(
-            "this station may be the only one that has epoch {}, which then takes force only after \
-             it hears its fleet again. If that cannot wait, repeat the change --via another",
+            "epoch {} is late, since this station has not heard most of the fleet to hold it, and may be the \
+             only one. It takes force once a break is mended. If that cannot wait, repeat the change --via another",
             late.fleet.epoch()
         ));
     }
     let played = (state.last_run? + 1).checked_sub(state.identity.first_run())?;
     let epoch = state.identity.fleet.epoch();
-    (epoch > 0 && played > 1 && state.runs_lost > played).then(|| {
+    (epoch > 0 && played > 1 && state.changes.runs_lost() * state.identity.fleet.rest() > played).then(|| {
         format!(
             "the station has not heard its fleet since before epoch {epoch}. If it was the only one \
              to be given that, the change is not in force: repeat it --via another"

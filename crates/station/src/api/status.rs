@@ -21,14 +21,16 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
     Status {
         version: VERSION.to_owned(),
         time: Some(Timestamp::now()),
-        next_run: node.time.map(|now| next_run(state, now.next_run())),
+        next_run: node
+            .time
+            .map(|now| next_run(state, now.next_run().next_multiple_of(fleet.rest()))),
         fleet: identity.fleet_id().to_owned(),
         station: identity.id(),
         name: folder.own_name(&identity.card),
         role: fleet.roles()[usize::from(identity.id())],
         silent: state.silence().is_some(),
         epoch: fleet.epoch(),
-        next_epoch: state.next_held().map(|next| next_epoch(state, next)),
+        next_epoch: state.pending.as_ref().map(|next| next_epoch(state, next)),
         last_commit: state.node.last_commit(),
         season: fleet.season(),
         algorithm: fleet.algorithm().name(),
@@ -71,7 +73,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
 fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier =
-        (state.courier.as_ref()).filter(|it| it.has_answered(next.serial(), next.id()).is_some());
+        (state.changes.courier.as_ref()).filter(|it| it.has_answered(next.id()).is_some());
     // A relay cannot tell one rover from another.
     let courier = courier.filter(|_| state.identity.fleet.is_rover(state.identity.id()));
     let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
@@ -79,8 +81,7 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,
         lacking: courier.map(|courier| {
-            (staying().filter(|&id| courier.has_answered(next.serial(), id) == Some(false)))
-                .collect()
+            (staying().filter(|&id| courier.has_answered(id) == Some(false))).collect()
         }),
     }
 }
@@ -89,7 +90,10 @@ fn next_run(state: &State, run: Run) -> NextRun {
     let period = Duration::from_nanos(state.identity.fleet.timing().period_ns);
     // Another epoch may have another period, or keep to another part of it.
     let air = |it: &Identity| (it.fleet.timing().clone(), it.card.roster.shift_ns);
-    let next = state.next_held().filter(|next| next.first_run() <= run);
+    let next = state
+        .pending
+        .as_ref()
+        .filter(|next| next.first_run() <= run);
     let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
     let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();
     let starts_at = (state.run_start).filter(|it| it.is_timed && is_in_pace(it.run));
@@ -100,8 +104,8 @@ fn next_run(state: &State, run: Run) -> NextRun {
     // A computer that slept between runs would sleep through every beacon of another timing.
     NextRun {
         run,
-        starts_at: starts_at.filter(|_| !state.searches()),
-        expected_at: starts_at.filter(|_| state.searches()),
+        starts_at: starts_at.filter(|_| !state.changes.searches()),
+        expected_at: starts_at.filter(|_| state.changes.searches()),
     }
 }
 

@@ -153,7 +153,7 @@ impl<'a> Air<'a> {
         let gate = self.shared.gate();
         let (current, reading) = (gate.identity(), self.reading.map(|it| it.0));
         let tries_a_later = self.tuned.fleet.epoch() > current.fleet.epoch()
-            && gate.later_epochs().any(|it| self.is_tuned_to(it))
+            && gate.next_epoch().is_some_and(|it| self.is_tuned_to(it))
             && (reading.is_none() || gate.begun_epoch().is_some());
         let wanted = match reading.map(|it| self.former_at(&gate, it)) {
             _ if !self.is_tuned_to(current) && tries_a_later => {
@@ -169,7 +169,7 @@ impl<'a> Air<'a> {
     /// The one to try after a refusal.
     fn other_epoch(&self) -> Option<Arc<Identity>> {
         let gate = self.shared.gate();
-        let all = [gate.identity()].into_iter().chain(gate.later_epochs());
+        let all = [gate.identity()].into_iter().chain(gate.next_epoch());
         let all = Vec::from_iter(all.chain(&gate.former));
         let place = all.iter().position(|it| Arc::ptr_eq(it, &self.tuned));
         let (before, after) = all.split_at(place.unwrap_or(0));
@@ -189,7 +189,7 @@ impl<'a> Air<'a> {
     /// Whether it is back in its own epoch, having tried each of the others.
     fn has_tried_all(&self) -> bool {
         let gate = self.shared.gate();
-        let mut others = gate.later_epochs().chain(&gate.former);
+        let mut others = gate.next_epoch().into_iter().chain(&gate.former);
         self.is_tuned_to(gate.identity())
             && others.all(|it| self.is_tuned_to(it) || self.tried.contains(&it.radio_fleet()))
     }
@@ -540,7 +540,7 @@ impl Host for Air<'_> {
     fn searches(&mut self) -> bool {
         // The answer would wait for the algorithm, and so might the next roll call.
         let may_wait = self.planning() != Planning::Pledged || !self.errands.awaits_algorithm();
-        may_wait && self.errands.ask(|state| Some(state.searches())) == Some(true)
+        may_wait && self.errands.ask(|state| Some(state.changes.searches())) == Some(true)
     }
 
     fn overhear(&mut self, frame: &[u8]) {

@@ -1,116 +1,134 @@
 //! What the disk's thread does about epochs: it takes announcements, and changes over.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Recent, Run, Time, erase_stack, unabridge};
+use quiet_mesh_core::change::{Refusal, Source, Standing};
+use quiet_mesh_core::{Recent, abridge, erase_stack, unabridge};
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
 use super::faults::DiskTask;
 use super::former::StepBack;
-use super::gate::Gate;
+use super::gate::{Gate, GateOrders};
 use super::{Shared, State, random_salt};
 use crate::Folder;
 use crate::fleet::{
-    Identity, Offer, Outlook, RadioClock, ShutOut, Unwanted, epochs, install_heard, signed_serial,
+    Arrival, Identity, Outlook, RadioClock, Recovery, ShutOut, epochs, install_announcement,
 };
 
 impl Disk {
-    pub(super) fn take_announcement(&self, shared: &Shared, heard: &[u8]) -> Result<()> {
-        let held = Vec::from_iter(shared.gate().later_epochs().cloned());
-        let current = shared.lock().identity.clone();
-        let restore = |by: &Arc<Identity>| {
-            let whole = unabridge(heard, &by.common_text().unwrap_or_default())?;
-            Some((
-                signed_serial(&whole, held.last().unwrap_or(&current)),
-                whole,
-            ))
+    pub(super) fn take_announcement(
+        &self,
+        shared: &Shared,
+        heard: &[u8],
+        is_in_beacon: bool,
+    ) -> Result<()> {
+        let (current, pending) = shared.update(|it| (it.identity.clone(), it.pending.clone()));
+        // A station that has lost its epoch's files can still take a whole one.
+        let bytes =
+            unabridge(heard, &current.common_text().unwrap_or_default()).unwrap_or_default();
+        let cannot_install = "cannot install the announcement that was heard";
+        let read = pending.unwrap_or(current).read_announcement(&bytes);
+        let (roster, _) = read.context(cannot_install)?;
+        let weighed = shared.update(|state| {
+            let source = state
+                .changes
+                .weigh(&roster.as_successor(), is_in_beacon, &state.node)?;
+            let clock = state.radio_clock();
+            // It is passed on before it is saved, or every hop would wait for a card.
+            if source == Some(Source::Offer) && clock == RadioClock::Believed && !is_in_beacon {
+                (state.changes).hold(Some(roster.pending(Standing::Offered, false)), heard);
+                state.pending = None;
+            }
+            Ok(source.map(|it| (it, clock)))
+        });
+        let (source, clock) = match weighed {
+            Ok(Some(news)) => news,
+            Err(refusal @ Refusal::OtherParent(_)) => return Err(refusal).context(cannot_install),
+            Ok(None) | Err(_) => return Ok(()),
         };
-        let mut restored = held.iter().filter_map(restore);
-        let restored = restored
-            .find(|it| it.0.is_some())
-            .or_else(|| restore(&current));
-        let (serial, ref bytes) = restored.unwrap_or_default();
-        // It may be abridged by an epoch that this station is shut out of.
-        if serial.is_none()
-            && shared.lock().shut_out.is_some()
-            && signed_serial(bytes, &current).is_none()
-        {
-            return Ok(());
-        }
-        // It is passed on before it is saved, or every hop would wait for a card.
-        if (shared.lock().courier.as_ref().zip(serial)).is_some_and(|(it, serial)| it.knows(serial))
-        {
-            return Ok(());
-        }
-        // One that it may not install must stay news to it.
-        let clock = shared.lock().radio_clock();
-        if clock == RadioClock::Believed
-            && let Some(offer) = serial.and_then(|it| Offer::new(it, bytes, &current, &[]))
-            && let Some(courier) =
-                (shared.lock().courier.as_mut()).filter(|it| it.latest() < offer.fountain.serial)
-        {
-            courier.pass_on(offer.fountain, offer.allowance.runs);
-        }
-        let installed = install_heard(&self.folder, bytes, clock, &self.catalog);
-        if !(installed.as_ref()).is_ok_and(|it| shared.lock().puts_off_late_epoch(it.first_run)) {
-            self.find_next_epoch(shared)?;
-        }
+        let arrival = Arrival {
+            recovery: Recovery { clock, fresh: None },
+            is_heard: true,
+            ..Arrival::by(source)
+        };
+        let installed = install_announcement(&self.folder, &bytes, arrival, &self.catalog);
+        self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
             Ok(_) => Ok(()),
+            // A disk that could not keep it must not keep the station on the air.
             Err(Ok(shut_out)) => {
-                // A disk that could not keep it must not keep the station on the air.
-                let mut state = shared.lock();
-                shared.gate().shut_out_from =
-                    Some(state.shut_out.get_or_insert(shut_out).first_run);
-                Ok(())
+                let outlook = Outlook {
+                    pending: Some(roster.pending(source.standing(), false)),
+                    announcement: bytes,
+                    identity: None,
+                    shut_out: Some(shut_out),
+                };
+                self.expect(shared, outlook)
             }
-            Err(Err(error)) if error.is::<Unwanted>() => {
-                let serial = serial.or_else(|| signed_serial(bytes, &current));
-                if let Some((courier, serial)) = shared.lock().courier.as_mut().zip(serial) {
-                    courier.decline(serial);
-                }
-                Ok(())
-            }
-            Err(Err(error)) => Err(error).context("cannot install the announcement that was heard"),
+            Err(Err(error)) => Err(error).context(cannot_install),
         }
     }
 
-    /// Lets the station begin an `epoch` that it was handed.
-    pub(super) fn note_spread(&self, shared: &Shared, epoch: &Identity) -> Result<()> {
-        epochs::note_spread(&self.folder, epoch, &self.catalog)
-            .context("cannot note that the fleet has the next epoch")?;
-        self.find_next_epoch(shared)
+    /// Saves what the station has learned of the pending epoch: that it has spread, or is confirmed.
+    pub(super) fn note_progress(&self, shared: &Shared) {
+        let (confirmed, pending) = shared.update(|state| {
+            (
+                state.changes.confirmed().map(|it| it.epoch.serial),
+                state.pending.clone(),
+            )
+        });
+        pending.iter().for_each(|it| it.note_spread());
+        confirmed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));
+        self.mark_in_time(shared);
     }
 
     pub(super) fn find_next_epoch(&self, shared: &Shared) -> Result<()> {
         let current = shared.lock().identity.clone();
-        let mut outlook = Outlook::read(&self.folder, &current, &self.catalog)?;
-        let is_by_hand = |it: &&Identity| !it.card.roster.has_operator_key_of(&current.card.roster);
-        let awaited = outlook
-            .waiting
-            .last()
-            .filter(is_by_hand)
-            .map(Identity::courier_key)
-            .transpose()?
-            .flatten();
+        self.expect(
+            shared,
+            Outlook::read(&self.folder, &current, &self.catalog)?,
+        )
+    }
+
+    fn expect(&self, shared: &Shared, outlook: Outlook) -> Result<()> {
         let open = |next: Identity| {
             let keys = next.open_keys()?.1;
             anyhow::Ok(Draws::new(Arc::new(next), &keys, random_salt()?))
         };
-        let next = (!outlook.waiting.is_empty()).then(|| open(outlook.waiting.remove(0)));
-        let next = next.transpose()?;
-        let coming = shared.update(|state| {
-            (state.courier.iter_mut()).for_each(|it| it.await_beacons(awaited.as_ref()));
-            follow(outlook, next, state, &mut shared.gate());
+        let next = outlook.identity.map(open).transpose()?;
+        let known = shared
+            .lock()
+            .identity
+            .clone()
+            .common_text()
+            .unwrap_or_default();
+        let abridged = abridge(&outlook.announcement, &known);
+        let is_unspread = next.as_ref().is_some_and(|it| it.identity.is_unspread());
+        shared.update(|state| {
+            state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
+            state.changes.hold(outlook.pending, &abridged);
+            state.pending = next.as_ref().map(|it| it.identity.clone());
+            (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
+            shared.gate().expect(next, state.gate_orders());
+            state.follow_changes();
             state.end_epoch_if_due();
-            let next = state.next.clone().filter(|it| it.fleet.is_rover(it.id()))?;
-            Some((current.ends_in_time(&next, &state.node), next))
         });
-        coming.inspect(|(is_sure, next)| next.mark_in_time(current.fleet.epoch(), *is_sure));
+        self.mark_in_time(shared);
         Ok(())
+    }
+
+    fn mark_in_time(&self, shared: &Shared) {
+        let coming = shared.update(|state| {
+            let next = state
+                .next()
+                .filter(|it| it.fleet.is_rover(it.id()))?
+                .clone();
+            let is_sure = state.identity.ends_in_time(&next, &state.node);
+            Some((next, state.identity.fleet.epoch(), is_sure))
+        });
+        coming.inspect(|(next, from, is_sure)| next.mark_in_time(*from, *is_sure));
     }
 
     pub(super) fn change_epoch(&mut self, shared: &Shared, next: Arc<Identity>) -> Result<()> {
@@ -118,8 +136,8 @@ impl Disk {
             return self.find_next_epoch(shared);
         };
         let (key_file, keys) = next.open_keys()?;
-        let (mut courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
-        self.gathered.give_to(&mut courier);
+        let (mut changes, recent) = (next.open_changeover(random_salt()?)?, recent(shared));
+        self.gathered.give_to(&mut changes.courier);
         let former = shared.lock().former_after(&next).map(|it| it.epochs);
         shared.gate().former = former.clone().unwrap_or_default();
         move_gate(shared, &next);
@@ -129,7 +147,7 @@ impl Disk {
         let is_in_time = next.was_held_in_time();
         shared.update(|state| {
             let salt = shared.gate().draws.salt;
-            state.begin_epoch((keys.clone(), salt), recent, courier, next)?;
+            state.begin_epoch((keys.clone(), salt), recent, changes, next)?;
             if is_in_time {
                 state.node.vouch_for_changeover();
             }
@@ -151,7 +169,7 @@ impl Disk {
             return Ok(());
         };
         let ((key_file, keys), salt) = (epoch.open_keys()?, random_salt()?);
-        let (courier, recent) = (epoch.open_courier(random_salt()?)?, recent(shared));
+        let (changes, recent) = (epoch.open_changeover(random_salt()?)?, recent(shared));
         let draws = Draws::new(epoch.clone(), &keys, salt);
         let has_gone_back = shared.update(|state| {
             let is_behind = |gate: &Gate, state: &State| {
@@ -162,7 +180,7 @@ impl Disk {
                 return anyhow::Ok(false);
             }
             let (sure_run, secrets) = (state.proven_run(), (keys.clone(), salt));
-            state.go_back((back.time, epoch.clone()), secrets, recent, courier)?;
+            state.go_back((back.time, epoch.clone()), secrets, recent, changes)?;
             gate.go_back(draws, back.time, sure_run);
             gate.former = state.former_epochs().to_vec();
             Ok(true)
@@ -211,58 +229,23 @@ fn recent(shared: &Shared) -> Recent {
     recent
 }
 
-/// Has the station expect what its folder holds. `next` are the draws of the next epoch in it.
-fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
-    if let Some(courier) = &mut state.courier {
-        courier.expect(outlook.serials);
-        courier.hold_successor(outlook.successor);
-    }
-    state.offers = outlook.offers;
-    state.unspread = outlook.unspread.into_iter().map(Arc::new).collect();
-    gate.after_next = outlook.waiting.into_iter().map(Arc::new).collect();
-    state.next = next.as_ref().map(|it| it.identity.clone());
-    state.shut_out = outlook.shut_out;
-    let next = next.filter(|it| it.identity.fleet.epoch() > gate.identity().fleet.epoch());
-    // The radio may hold plans from the draws that the gate has.
-    let key_id = |draws: &Option<Draws>| draws.as_ref().map(|it| it.identity.card.key_id.clone());
-    if key_id(&next) != key_id(&gate.next) {
-        gate.next = next;
-    }
-    let is_unechoed = |it: &&Arc<Identity>| outlook.unechoed.contains(&it.serial());
-    state.unechoed = gate.later_epochs().filter(is_unechoed).cloned().collect();
-    gate.shut_out_from = state.shut_out.as_ref().map(|it| it.first_run);
-    state.pass_on_if_in_time();
-}
-
 impl State {
-    /// An announcement that gets only part of the way would split the fleet.
-    pub(super) fn pass_on_if_in_time(&mut self) {
-        let Some(courier) = self.courier.as_mut().filter(|_| !self.offers.is_empty()) else {
-            return;
-        };
-        let next_run = self.node.status().time.map(Time::next_run);
-        let decided = self
-            .offers
-            .extract_if(.., |it| next_run.is_some() || it.until == Run::MAX);
-        for offer in decided.filter(|it| next_run <= Some(it.until)) {
-            let serial = offer.fountain.serial;
-            courier.pass_on(offer.fountain, offer.allowance.runs);
-            if offer.is_joined {
-                courier.answer_roll(serial);
-            }
+    /// The epoch that the station is sure to play next.
+    pub fn next(&self) -> Option<&Arc<Identity>> {
+        self.pending
+            .as_ref()
+            .filter(|_| self.changes.confirmed().is_some())
+    }
+
+    pub(super) fn gate_orders(&self) -> GateOrders {
+        let shut_out = self
+            .shut_out
+            .as_ref()
+            .filter(|_| self.changes.confirmed().is_some());
+        GateOrders {
+            is_confirmed: self.next().is_some(),
+            shut_out_from: shut_out.map(|it| it.first_run),
         }
-    }
-
-    /// The first epoch to come, whether or not the fleet has it yet.
-    pub fn next_held(&self) -> Option<&Arc<Identity>> {
-        (self.next.iter().chain(&self.unspread))
-            .min_by_key(|it| (it.fleet.link().start.ns, Reverse(it.serial())))
-    }
-
-    /// One of the epochs that only this station had, once it has heard that the fence has it.
-    pub(super) fn newly_spread(&self) -> Option<&Arc<Identity>> {
-        let courier = self.courier.as_ref()?;
-        (self.unspread.iter().chain(&self.unechoed)).find(|it| courier.is_spread(it.serial()))
     }
 
     /// Why no run would count an input that the station took now.
@@ -277,6 +260,6 @@ impl State {
         let saved = self.last_run.filter(|&run| !self.node.is_saving(run))?;
         self.shut_out
             .as_ref()
-            .filter(|it| it.first_run <= saved + 1)
+            .filter(|it| it.first_run <= saved + 1 && self.changes.confirmed().is_some())
     }
 }

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use quiet_mesh_core::change::Heard;
 use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 
 use super::faults::DiskTask;
 use super::gathered::Gathered;
 use super::last_run::LastRun;
 use super::state::Chore;
-use super::{Notification, Shared};
+use super::{Notification, Shared, State};
 use crate::Folder;
 use crate::fleet::{Identity, KeyFile, epochs};
 
@@ -47,7 +48,7 @@ impl Disk {
                     let is_spent = shared.lock().has_spent(run);
                     let mut erased = self.erase_keys_before(run, is_spent);
                     // The next epoch has taken the place of one that had lost files.
-                    if shared.lock().next.is_some() && !identity.path.exists() {
+                    if shared.lock().next().is_some() && !identity.path.exists() {
                         erased = Ok(());
                     }
                     if former.is_none() {
@@ -67,23 +68,17 @@ impl Disk {
                     let found = self.find_next_epoch(shared).map_err(|it| format!("{it:#}"));
                     shared.update(|state| state.tell(Notification::Reloaded(ticket, found)));
                 }
-                Chore::TakeAnnouncement((pieces, mut whole, spread)) => {
-                    // Pieces that give nothing are no fault: others follow.
-                    whole.extend(pieces.and_then(|it| it.decode()));
-                    let taken = whole
-                        .iter()
-                        .map(|it| self.take_announcement(shared, it).err());
-                    let unnoted = spread.and_then(|it| self.note_spread(shared, &it).err());
-                    let error = taken.fold(unnoted, Option::or);
-                    shared.update(|state| {
-                        state.announcement_taken(error.map(|it| format!("{it:#}")))
-                    });
+                Chore::TakeAnnouncements(heard) => {
+                    let take = |(bytes, is_in_beacon): (Vec<u8>, _)| {
+                        self.take_announcement(shared, &bytes, is_in_beacon).err()
+                    };
+                    let errors = heard.into_iter().filter_map(Heard::decode).map(take);
+                    let error = errors.fold(None, Option::or).map(|it| format!("{it:#}"));
+                    shared.update(|state| state.announcement_taken(error));
                 }
-                Chore::FindLateEpoch => {
-                    if let Err(error) = self.find_next_epoch(shared) {
-                        log::warn!("cannot read the epoch that was heard: {error:#}");
-                    }
-                    shared.update(|state| state.settled_in());
+                Chore::NoteProgress => {
+                    self.note_progress(shared);
+                    shared.update(State::settled_in);
                 }
                 Chore::GoBack(back) => {
                     let error = self.go_back(shared, back).err();
@@ -123,9 +118,10 @@ impl Disk {
     }
 
     fn erase_in_waiting(&self, shared: &Shared, running: &Identity) -> Result<()> {
-        let mut waiting = shared.lock().unspread.clone();
-        waiting.extend(shared.gate().later_epochs().cloned());
-        (waiting.iter()).try_for_each(|it| it.keep_up_with(&self.folder, running, &self.keys))
+        let pending = shared.lock().pending.clone();
+        pending.map_or(Ok(()), |it| {
+            it.keep_up_with(&self.folder, running, &self.keys)
+        })
     }
 
     fn erase_keys_before(&mut self, run: Run, is_spent: bool) -> Result<()> {

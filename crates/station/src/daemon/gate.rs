@@ -8,17 +8,23 @@ use quiet_mesh_radio::{Fix, Planning};
 
 use super::draws::Draws;
 use super::silence::Silence;
-use super::state::RUNS_BETWEEN_SEARCHES;
 use super::timekeeper::{BadReading, Calendar, Pace, Timekeeper};
 use crate::fleet::Identity;
+
+/// What the gate is to do about the pending epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct GateOrders {
+    pub is_confirmed: bool,
+    pub shut_out_from: Option<Run>,
+}
 
 /// The schedule, and the clock that it runs on.
 pub(super) struct Gate {
     pub draws: Draws,
     /// Those of the next epoch, whose first plans may be due before it begins.
     pub next: Option<Draws>,
-    /// The fleet may be in one of these already, if the station was off.
-    pub after_next: Vec<Arc<Identity>>,
+    /// Those of an epoch that is only offered. They are at hand, so that no disk holds up its confirmation.
+    offered: Option<Draws>,
     /// The epochs that the station [may return to](super::former::Former), in order.
     pub former: Vec<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
@@ -40,7 +46,7 @@ impl Gate {
             clock: Timekeeper::new(calendar(&draws.identity), latest, sure_run),
             draws,
             next: None,
-            after_next: Vec::new(),
+            offered: None,
             former: Vec::new(),
             shut_out_from: None,
             delay: Duration::ZERO,
@@ -58,9 +64,25 @@ impl Gate {
         self.next.as_ref().map(|next| &next.identity)
     }
 
-    /// The epochs that are to come, in order.
-    pub fn later_epochs(&self) -> impl Iterator<Item = &Arc<Identity>> {
-        self.next_epoch().into_iter().chain(&self.after_next)
+    /// Holds the draws of the `pending` epoch, and no other's.
+    pub fn expect(&mut self, pending: Option<Draws>, orders: GateOrders) {
+        let pending =
+            pending.filter(|it| it.identity.fleet.epoch() > self.identity().fleet.epoch());
+        // The radio may hold plans from the draws that the gate has.
+        let serial = pending.as_ref().map(|it| it.identity.serial());
+        let same = self
+            .next
+            .take()
+            .filter(|it| Some(it.identity.serial()) == serial);
+        self.offered = same.or(pending);
+        self.obey(orders);
+    }
+
+    pub fn obey(&mut self, orders: GateOrders) {
+        if let Some(confirmed) = self.offered.take_if(|_| orders.is_confirmed) {
+            self.next = Some(confirmed);
+        }
+        self.shut_out_from = orders.shut_out_from;
     }
 
     /// Goes on in `epoch`, if that is the next.
@@ -127,9 +149,10 @@ impl Gate {
         };
         let is_next = !Arc::ptr_eq(&draws.identity, &current);
         self.bad_fix = draws.fault_of(fix);
-        // New hardware that waits for its first run may hear that its epoch is cancelled.
+        // New hardware that waits for its first run may hear that the fleet has gone further.
         let is_early = run < draws.identity.first_run();
         let plays = draws.identity.card.roster.lost_cover().is_none()
+            && draws.identity.fleet.plays(run)
             && (!is_early || layout.kind == PhaseKind::Beacon);
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
@@ -144,12 +167,7 @@ impl Gate {
         let has_begun = |next: &&Draws| run >= self.identity().run_at_start_of(&next.identity);
         let draws = self.next.as_ref().filter(has_begun).unwrap_or(&self.draws);
         let mut keys = draws.keys.without_seal();
-        // An epoch by hand that waits may have been brought forward, so every second search is for its beacon.
-        let awaited = (self.later_epochs().last()).filter(|_| run / RUNS_BETWEEN_SEARCHES % 2 == 1);
-        (keys.advance_to(run)).then(|| {
-            SyncWords::new(&keys, draws.identity.beacon_word)
-                .seeking(awaited.and_then(|it| it.beacon_word))
-        })
+        (keys.advance_to(run)).then(|| SyncWords::new(&keys, draws.identity.beacon_word))
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
@@ -181,7 +199,7 @@ impl Gate {
     }
 }
 
-/// The plan of a station that is shut out, or early. That epoch may have been taken back, and it must hear so.
+/// The plan of a station that is shut out, or early. It must hear of later epochs.
 fn listening(block: &Block) -> Option<Plan> {
     let words = block.slots.div_ceil(64) as usize;
     let has_news = !block.kind.opens_cells() && block.kind != PhaseKind::Silence;

@@ -24,7 +24,12 @@ impl Gathered {
     }
 
     pub fn update(&mut self, shared: &Shared) {
-        let gathered = shared.lock().courier.as_ref().map(Courier::gathered);
+        let gathered = shared
+            .lock()
+            .changes
+            .courier
+            .as_ref()
+            .map(Courier::gathered);
         if let Some(bytes) = gathered.filter(|it| *it != self.bytes) {
             drop(replace_file(&self.path, &bytes));
             self.bytes = bytes;

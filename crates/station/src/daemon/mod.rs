@@ -34,6 +34,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
+use quiet_mesh_core::change::Standing;
 use quiet_mesh_core::{
     Boot, Catalog, ClockStep, Node, Run, StoreError, Time, erase_stack, erasing_stack, first_write,
 };
@@ -126,7 +127,13 @@ impl Daemon {
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();
         let former = Former::of(epochs::former(folder, &identity, catalog));
-        let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
+        let changes = identity.open_changeover(random_salt()?)?;
+        let mut state = State::new(
+            (node, changes),
+            salt,
+            (identity.clone(), former),
+            seen_through,
+        );
         state.report(DiskTask::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
         if identity.was_held_in_time() {
@@ -138,9 +145,8 @@ impl Daemon {
             let (at, is_timed) = (note.started_at?, true);
             Some(RunStart { run, at, is_timed })
         });
-        state.courier = identity.open_courier(random_salt()?)?;
         let gathered = gathered::Gathered::open(folder.last_run().with_file_name("notices"));
-        gathered.give_to(&mut state.courier);
+        gathered.give_to(&mut state.changes.courier);
         let epoch = identity.fleet.epoch();
         identity.mark_entered();
         identity.note_owner(folder.path());
@@ -174,7 +180,7 @@ impl Daemon {
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.
         let server = Server::bind(folder, shared.clone())?;
         erasing_stack(|| disk.find_next_epoch(&shared))?;
-        let next = shared.lock().next.clone();
+        let next = shared.lock().pending.clone();
         next.iter().for_each(|next| drop(next.sync()));
         Ok(Daemon {
             server,
@@ -297,14 +303,15 @@ fn boot_node(
 ) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
     let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
+    let outlook = Outlook::read(folder, &identity, catalog)?;
+    let is_confirmed = outlook
+        .pending
+        .is_some_and(|it| it.standing == Standing::Confirmed);
     let has_written = |next: &Identity| match &node {
-        Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
+        Ok(node) => is_confirmed && node.saved_at().and_then(Time::run) >= Some(next.first_run()),
         Err(error) => matches!(error, StoreError::Foreign(_)),
     };
-    let mut waiting = Outlook::read(folder, &identity, catalog)?
-        .waiting
-        .into_iter();
-    if let Some(next) = waiting.next().filter(has_written) {
+    if let Some(next) = outlook.identity.filter(has_written) {
         return boot_node(folder, next, catalog, boot, store);
     }
     let mut node = node.map_err(|error| folder.unusable_store(error))?;

@@ -86,7 +86,11 @@ impl Shared {
         change: impl FnOnce(&mut State) -> T,
     ) -> T {
         let (run, was_failing) = (state.node.keys().run(), state.faults.any());
+        let orders = state.gate_orders();
         let result = change(&mut state);
+        if state.gate_orders() != orders {
+            self.gate().obey(state.gate_orders());
+        }
         if state.node.keys().run() != run {
             erase_stack();
         }

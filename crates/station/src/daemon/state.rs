@@ -5,10 +5,11 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    ClockStep, Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot,
-    StationId, StoreError, Time,
+    ClockStep, Courier, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId,
+    StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -17,13 +18,10 @@ use super::former::{Former, StepBack};
 use super::saves::{Save, Saves};
 use super::silence::Silence;
 use super::timekeeper::{Reading, RunStart};
-use crate::fleet::{Identity, Offer, ShutOut};
+use crate::fleet::{Identity, ShutOut};
 
 /// The most notifications that wait for a blocked API thread.
 const MAX_NOTIFICATIONS: usize = 2048;
-
-/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks.
-pub(super) const RUNS_BETWEEN_SEARCHES: u64 = 6;
 
 /// A card that could make so many saves in the time of one also has time for the keys in mid-run.
 const QUICK_SAVES: u32 = 3;
@@ -34,21 +32,18 @@ pub(crate) struct State {
     pub(super) salt: u64,
     /// The keys on the disk serve no earlier run, or soon will not.
     pub(super) keys_from: Run,
-    pub courier: Option<Courier>,
-    /// Announcements for the courier, once the time is known.
-    pub(super) offers: Vec<Offer>,
+    pub changes: Changeover,
     /// What was wrong with the last announcement that was heard.
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
-    pub next: Option<Arc<Identity>>,
-    /// [`Outlook::unspread`](crate::fleet::Outlook::unspread).
-    pub unspread: Vec<Arc<Identity>>,
-    /// [`Outlook::unechoed`](crate::fleet::Outlook::unechoed).
-    pub unechoed: Vec<Arc<Identity>>,
+    /// The pending epoch, if the station has its keys.
+    pub pending: Option<Arc<Identity>>,
+    /// Its standing on the disk.
+    pub(super) saved_standing: Option<Standing>,
+    /// Whether the disk says that only this station may have it.
+    pub(super) is_unspread: bool,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
-    /// The runs in a row in which it has not heard most of its fleet.
-    pub runs_lost: u64,
     /// The gate's.
     pub(super) silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.
@@ -130,11 +125,9 @@ struct Chores {
     retries_epoch: bool,
     last_run: bool,
     reloads: Vec<u64>,
-    announcement: Option<Heard>,
+    announcements: Vec<Heard>,
     is_taking_announcement: bool,
-    /// An epoch has come late in this run, and the folder is read again at its deadline.
-    finds_epoch_after: Option<Run>,
-    /// Whether the epoch has just begun, and the station has yet to see which others it holds.
+    /// Whether an epoch has just begun or been confirmed, and the disk has yet to follow.
     is_settling_in: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<StepBack>,
@@ -143,16 +136,13 @@ struct Chores {
     failed_back_to: Option<Time>,
 }
 
-/// Announcements that nobody has checked: one in pieces, and any that came whole. Then an epoch that has spread.
-pub(super) type Heard = (Option<Pieces>, Vec<Vec<u8>>, Option<Arc<Identity>>);
-
 /// One job for the disk's thread.
 pub(super) enum Chore {
     EraseKeysBefore(Run),
     NoteLastRun(Run),
     Reload(u64),
-    TakeAnnouncement(Heard),
-    FindLateEpoch,
+    TakeAnnouncements(Vec<Heard>),
+    NoteProgress,
     ChangeEpoch(Arc<Identity>),
     GoBack(StepBack),
 }
@@ -172,7 +162,7 @@ pub(crate) enum Notification {
 
 impl State {
     pub(super) fn new(
-        node: Node,
+        (node, changes): (Node, Changeover),
         salt: u64,
         (identity, former): (Arc<Identity>, Option<Former>),
         last_run: Option<Run>,
@@ -181,16 +171,14 @@ impl State {
             keys_from: node.keys().run(),
             node,
             salt,
-            courier: None,
-            offers: Vec::new(),
+            changes,
             announcement_error: None,
             identity,
-            next: None,
-            unspread: Vec::new(),
-            unechoed: Vec::new(),
+            pending: None,
+            saved_standing: None,
+            is_unspread: false,
             former,
             shut_out: None,
-            runs_lost: 0,
             silence: None,
             doubts_fix: false,
             radio_trouble: None,
@@ -240,8 +228,7 @@ impl State {
         self.unproven = reading.unproven;
         let over = self.identity.last_run_at(now);
         if self
-            .next
-            .as_ref()
+            .next()
             .is_some_and(|next| self.identity.has_reached(over, next))
         {
             self.pass_deadline(over);
@@ -261,44 +248,23 @@ impl State {
         let sure_run = reading.sure_run.max(self.node.heard_run().unwrap_or(0));
         self.prove(sure_run);
         self.erase_keys_before(sure_run.min(self.node.keys().run()));
-        self.pass_on_if_in_time();
-        if let Some(courier) = &mut self.courier {
-            courier.advance_to(self.node.keys().run());
-            let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
-            courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
-            courier.note_deliveries(|serial, bytes| self.node.was_delivered(serial, bytes));
-            self.node.announce(&courier.blobs());
-            courier.choose_beacon(|serial, bytes| self.node.root_holds(serial, bytes));
-        }
-        if let Time::At { slot, .. } = now {
-            self.take_announcements(slot);
-        }
+        self.follow_changes();
+        self.end_epoch_if_due();
     }
 
-    fn take_announcements(&mut self, slot: Slot) {
-        let spread = self.newly_spread().cloned();
-        if let Some(courier) =
-            (self.courier.as_mut()).filter(|_| !self.chores.is_taking_announcement)
-        {
-            let (pieces, whole) = (courier.take_pieces(slot), self.node.take_announcements());
-            self.chores.announcement = (pieces.is_some() || !whole.is_empty() || spread.is_some())
-                .then_some((pieces, whole, spread));
-            self.chores.is_taking_announcement = self.chores.announcement.is_some();
+    pub(super) fn follow_changes(&mut self) {
+        self.changes.follow(&mut self.node);
+        if !self.chores.is_taking_announcement {
+            self.chores.announcements = self.changes.take_heard(&mut self.node);
+            self.chores.is_taking_announcement = !self.chores.announcements.is_empty();
         }
     }
 
     pub(super) fn overhear(&mut self, frame: &[u8]) {
-        if self.courier.as_mut().is_some_and(|it| it.overhear(frame))
-            || self.newly_spread().is_some()
-        {
-            self.runs_lost = 0;
-            self.take_announcements(Slot::MAX);
+        if self.changes.overhear(frame) {
+            self.follow_changes();
+            self.end_epoch_if_due();
         }
-    }
-
-    /// Whether to listen for another epoch's beacon until the next run.
-    pub fn searches(&self) -> bool {
-        self.runs_lost % RUNS_BETWEEN_SEARCHES == 1
     }
 
     fn fence_news(&self) -> Option<FenceNews> {
@@ -347,25 +313,20 @@ impl State {
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         let mut frame = vec![0; self.identity.fleet.timing().frame_len_at(slot)];
-        let (node, courier) = self
-            .in_step
-            .then_some((&self.node, self.courier.as_mut()))?;
-        if !courier.is_some_and(|it| it.frame(node.keys(), slot, || node.spares(slot), &mut frame))
-        {
-            node.frame(slot, &mut frame);
-        }
+        self.in_step
+            .then(|| self.changes.frame(&self.node, slot, &mut frame))?;
         Some(frame)
     }
 
     pub(super) fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        // One that is shut out only listens for announcements.
-        let run = self.node.keys().run();
-        if self.shut_out.as_ref().is_none_or(|it| run < it.first_run) {
+        if self
+            .gate_orders()
+            .shut_out_from
+            .is_none_or(|first| self.node.keys().run() < first)
+        {
             self.node.hear(slot, frame);
         }
-        if let Some(courier) = self.courier.as_mut().filter(|_| self.in_step) {
-            courier.hear(self.node.keys(), slot, frame);
-        }
+        self.changes.hear(&self.node, slot, frame);
     }
 
     pub(super) fn lose_time(&mut self) {
@@ -378,10 +339,7 @@ impl State {
             self.last_run = run;
             self.chores.last_run = true;
             self.fence = self.fence_news().or(self.fence.take());
-            (self.courier.iter_mut()).for_each(|it| it.enrol(|bytes| self.node.holders(bytes)));
-            let report = self.node.status().last_run;
-            let is_lost = !report.is_some_and(|it| self.identity.has_most_of_the_fleet(&it));
-            self.runs_lost = (self.runs_lost + 1) * u64::from(is_lost);
+            self.changes.end_run(&self.node);
             self.tell(Notification::Deadline);
         }
     }
@@ -405,23 +363,16 @@ impl State {
         self.tell(Notification::Changed);
     }
 
-    /// Whether an epoch from `first_run` is to wait for the deadline. Gossip brings a late one to the
-    /// whole fleet in mid-run, and that run would abort everywhere.
-    pub(super) fn puts_off_late_epoch(&mut self, first_run: Run) -> bool {
-        let is_with_fleet = self.in_step && self.runs_lost == 0;
-        let run = self.node.status().time.and_then(Time::run);
-        let puts_off = is_with_fleet
-            && self.identity.fleet.fence().is_none()
-            && run > self.last_run
-            && run >= Some(first_run);
-        if puts_off {
-            self.chores.finds_epoch_after = run;
-        }
-        puts_off
-    }
-
-    fn is_late_epoch_due(&self) -> bool {
-        (self.chores.finds_epoch_after).is_some_and(|it| Some(it) <= self.last_run || !self.in_step)
+    /// Whether the station knows more of the pending epoch than its disk does.
+    fn has_progress(&self) -> bool {
+        let standing = self.changes.pending().map(|it| it.standing);
+        let is_spread = self
+            .changes
+            .courier
+            .as_ref()
+            .is_some_and(Courier::is_spread);
+        self.is_unspread && is_spread
+            || standing == Some(Standing::Confirmed) && standing > self.saved_standing
     }
 
     pub(super) fn settled_in(&mut self) {
@@ -432,14 +383,14 @@ impl State {
         &mut self,
         secrets: (Keys, u64),
         recent: Recent,
-        courier: Option<Courier>,
+        changes: Changeover,
         identity: Arc<Identity>,
     ) -> Result<(), StoreError> {
         let (keys_from, salt, former) = (secrets.0.run(), secrets.1, self.former_after(&identity));
         self.node.succeed(identity.fleet.clone(), secrets, recent)?;
         (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
-        (self.courier, self.announcement_error) = (courier, None);
-        (self.identity, self.next) = (identity, None);
+        self.changes.succeed(changes);
+        (self.identity, self.pending, self.announcement_error) = (identity, None, None);
         self.chores.is_settling_in = true;
         (self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
@@ -481,7 +432,7 @@ impl State {
         (time, identity): (Time, Arc<Identity>),
         secrets: (Keys, u64),
         recent: Recent,
-        courier: Option<Courier>,
+        changes: Changeover,
     ) -> Result<(), StoreError> {
         let (keys_run, salt) = (secrets.0.run(), secrets.1);
         (self.node).go_back(time, identity.fleet.clone(), secrets, recent)?;
@@ -489,7 +440,7 @@ impl State {
         let State {
             salt: own_salt,
             keys_from,
-            courier: own_courier,
+            changes: own_changes,
             identity: own_identity,
             former,
             last_run,
@@ -499,10 +450,9 @@ impl State {
             chores,
             node: _,
             // The folder is read again for these.
-            offers: _,
-            next: _,
-            unspread: _,
-            unechoed: _,
+            pending: _,
+            saved_standing: _,
+            is_unspread: _,
             shut_out: _,
             // The radio's thread renews these.
             silence: _,
@@ -514,7 +464,6 @@ impl State {
             unproven: _,
             // No clock moves these.
             announcement_error: _,
-            runs_lost: _,
             link: _,
             clock_waits: _,
             has_lost_store: _,
@@ -524,7 +473,8 @@ impl State {
             has_news: _,
         } = self;
         if let Some(left) = former.take_if(|_| !Arc::ptr_eq(own_identity, &identity)) {
-            (*keys_from, *own_courier) = (left.sure_run.max(keys_run), courier);
+            *keys_from = left.sure_run.max(keys_run);
+            own_changes.succeed(changes);
             *former = left.before(&identity);
         }
         (*last_run, *run_start, *fence) = (identity.last_run_at(time), None, None);
@@ -627,7 +577,7 @@ impl State {
     pub(super) fn is_changing_epoch(&self) -> bool {
         self.chores.is_taking_announcement
             || self.chores.is_settling_in
-            || self.is_late_epoch_due()
+            || self.has_progress()
             || self.chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }
@@ -637,8 +587,8 @@ impl State {
         chores.keys
             || chores.last_run
             || !chores.reloads.is_empty()
-            || chores.announcement.is_some()
-            || self.is_late_epoch_due()
+            || !chores.announcements.is_empty()
+            || self.has_progress()
             || chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }
@@ -650,11 +600,14 @@ impl State {
             Some(Chore::EraseKeysBefore(self.keys_from))
         } else if let Some(ticket) = self.chores.reloads.pop() {
             Some(Chore::Reload(ticket))
-        } else if let Some(pieces) = self.chores.announcement.take() {
-            Some(Chore::TakeAnnouncement(pieces))
-        } else if self.is_late_epoch_due() {
-            (self.chores.finds_epoch_after, self.chores.is_settling_in) = (None, true);
-            Some(Chore::FindLateEpoch)
+        } else if !self.chores.announcements.is_empty() {
+            Some(Chore::TakeAnnouncements(take(
+                &mut self.chores.announcements,
+            )))
+        } else if self.has_progress() {
+            self.saved_standing = self.changes.pending().map(|it| it.standing);
+            (self.is_unspread, self.chores.is_settling_in) = (false, true);
+            Some(Chore::NoteProgress)
         } else if let Some(back) = self.chores.back_to {
             Some(Chore::GoBack(back))
         } else {
@@ -665,7 +618,8 @@ impl State {
     }
 
     fn begun_epoch(&self) -> Option<&Arc<Identity>> {
-        (self.next.as_ref()).filter(|next| self.identity.has_reached(self.last_run, next))
+        self.next()
+            .filter(|next| self.identity.has_reached(self.last_run, next))
     }
 
     fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {

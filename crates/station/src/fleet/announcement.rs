@@ -104,6 +104,7 @@ impl Roster {
             renamed: self.renamed.clone(),
             rest: self.rest,
             ledger: self.ledger.to_bytes(),
+            is_theft: self.is_theft,
         }
     }
 
@@ -126,6 +127,7 @@ impl Roster {
             renamed: trailer.renamed,
             rest: trailer.rest,
             ledger: Ledger::from_bytes(&trailer.ledger),
+            is_theft: trailer.is_theft,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)

@@ -1,5 +1,6 @@
 //! The epochs in one station's folder, and how they get there and go.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -7,11 +8,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::chain::is_wanted;
-use quiet_mesh_core::{Catalog, Fleet, Outfit, StationId};
+use quiet_mesh_core::change::{Holdings, Pending, Refusal, Source, Standing};
+use quiet_mesh_core::{Catalog, Fleet, Outfit, Serial, StationId};
 use quiet_mesh_radio::PublicFleet;
 
-use super::courier::{UNECHOED, UNSPREAD};
+use super::courier::CONFIRMED;
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::unsaved::{self, Files};
@@ -25,14 +26,15 @@ const INCOMING: &str = "incoming";
 /// Where an epoch lies while it is being erased.
 const OUTGOING: &str = "outgoing";
 
-/// Starts the name of an announcement that the station could not join.
+/// Start the name of an announcement that the station could not join, once it is confirmed and before.
 const REFUSED: &str = "refused-";
+const OFFERED: &str = "offered-";
 
 /// A station's epochs. None is installed, entered or erased by anyone else while this is held.
 pub(super) struct Epochs<'a> {
     pub folder: &'a Folder,
     pub in_force: Identity,
-    /// In the order of their numbers. A crash may have left some that are cancelled.
+    /// In the order of their numbers. Only confirmed ones are ever several.
     pub waiting: Vec<Identity>,
     /// The later epochs that it has no keys for, in the order of their numbers.
     pub refused: Vec<Refused>,
@@ -40,9 +42,9 @@ pub(super) struct Epochs<'a> {
 }
 
 pub(super) struct Refused {
-    path: PathBuf,
     pub bytes: Vec<u8>,
     pub roster: Roster,
+    standing: Standing,
 }
 
 /// The epoch in force: the latest that the station has entered, or else its earliest.
@@ -99,20 +101,27 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         keys: identity.open_keys()?.1,
         recipient: identity.recipient()?,
         announcement: identity.announcement()?,
+        rest: identity.card.roster.rest,
     };
     Ok((outfit, identity.radio_fleet()))
 }
 
-/// The roster of each epoch that this folder holds, from the one in force.
+/// The roster of the epoch that this folder is in, and of any that is pending.
 pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<Roster>> {
     let epochs = Epochs::lock(folder, catalog)?;
-    Ok(epochs.rosters().cloned().collect())
+    let pending = epochs.pending().map(|it| it.epoch.serial);
+    let pending = epochs.rosters().find(|it| Some(it.serial()) == pending);
+    Ok([&epochs.in_force.card.roster]
+        .into_iter()
+        .chain(pending)
+        .cloned()
+        .collect())
 }
 
-/// The numbers of those that the station was handed, and has not heard any other to have.
+/// The pending one's number, if the station was handed it, and has not heard any other to have it.
 pub fn unspread_epochs(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let unspread = epochs.waiting.iter().filter(|it| it.may_be_held_alone());
+    let unspread = epochs.waiting.iter().filter(|it| it.is_unspread());
     Ok(unspread.map(|it| it.fleet.epoch()).collect())
 }
 
@@ -141,15 +150,15 @@ impl<'a> Epochs<'a> {
             refused: Vec::new(),
             _turn: turn,
         };
-        let refused = refused_in(folder).filter_map(|(path, bytes)| {
-            let signed_for = |it: &Identity| Some(it.verify(&bytes)?.roster(&it.card.roster));
+        let refused = refused_in(folder).filter_map(|(_, bytes, standing)| {
+            let signed_for = |it: &Identity| Some(it.read_announcement(&bytes).ok()?.0);
             let roster = epochs.all().find_map(signed_for)?;
             let counts = roster.epoch > epochs.in_force.fleet.epoch()
-                && epochs.all().all(|it| !it.card.roster.displaces(&roster));
+                && epochs.all().all(|it| it.serial() != roster.serial());
             counts.then_some(Refused {
-                path,
                 bytes,
                 roster,
+                standing,
             })
         });
         epochs.refused = refused.collect();
@@ -171,44 +180,63 @@ impl<'a> Epochs<'a> {
         (self.all().map(|it| &it.card.roster)).chain(self.refused.iter().map(|it| &it.roster))
     }
 
-    /// Whether no higher epoch of these starts as soon as `roster`, which would then never be played.
-    pub fn leave_time_for(&self, roster: &Roster) -> bool {
-        // One that the station cannot join for lack of a terrain may need this one's.
-        let retirements = self
-            .refused
-            .iter()
-            .map(|it| &it.roster)
-            .filter(|it| !self.stays_in(it));
-        let spread = self.all().filter(|it| !it.is_unspread());
-        let held = spread.map(|it| &it.card.roster).chain(retirements);
-        let held = held.filter(|it| !roster.displaces(it));
-        is_wanted(
-            &roster.link(),
-            &Vec::from_iter(held.map(Roster::link)),
-            i128::MIN,
-        )
+    /// The epoch that is to follow. Of several, it is the one that starts first.
+    pub fn pending(&self) -> Option<Pending> {
+        let with_keys = (self.waiting.iter()).map(|it| (&it.card.roster, it.standing(), true));
+        let without = (self.refused.iter()).map(|it| (&it.roster, it.standing, false));
+        let first = with_keys
+            .chain(without)
+            .min_by_key(|(it, ..)| (it.start().ns, Reverse(it.epoch)));
+        first.map(|(roster, standing, has_keys)| roster.pending(standing, has_keys))
     }
 
-    /// Keeps the announcement of an epoch that the station cannot join.
-    pub fn keep_refused(&self, bytes: &[u8], roster: &Roster) -> io::Result<()> {
-        if self.refused.iter().all(|it| it.bytes != bytes) {
-            let name = format!("{REFUSED}{}", roster.serial());
-            replace_file(&self.folder.identity().join(name), bytes)?;
-            self.discard_if(|it| roster.cancels(it))?;
+    /// The standing that `new` gets here.
+    pub fn admit(&self, new: &Roster, source: Source) -> Result<Standing, Refusal> {
+        let holdings = Holdings {
+            in_force: self.in_force.serial(),
+            pending: self.pending(),
+        };
+        let run = self.in_force.open_keys().map_or(0, |(_, keys)| keys.run());
+        holdings.admit(&new.as_successor(), source, run)
+    }
+
+    /// Keeps the announcement of an epoch that the station cannot join, in the place of any other.
+    pub fn keep_refused(
+        &self,
+        bytes: &[u8],
+        roster: &Roster,
+        standing: Standing,
+    ) -> io::Result<()> {
+        // The first that shut the station out says from when it is silent.
+        let is_enough = |it: &Refused| match it.standing {
+            Standing::Confirmed => roster.follows(&it.roster),
+            Standing::Offered => it.bytes == bytes && standing == Standing::Offered,
+        };
+        if !self.refused.iter().any(is_enough) {
+            self.make_way_for(roster)?;
+            replace_file(&refused_path(self.folder, roster.serial(), standing), bytes)?;
         }
         Ok(())
     }
 
-    fn discard_if(&self, is_void: impl Fn(&Roster) -> bool) -> io::Result<()> {
-        for refused in self.refused.iter().filter(|it| is_void(&it.roster)) {
-            absent_is_fine(fs::remove_file(&refused.path))?;
+    /// Erases the later epochs, before `new` is put in place, so that no crash leaves two rivals. One that is
+    /// confirmed stays if it is of the same line, and the station plays the two in turn.
+    fn make_way_for(&self, new: &Roster) -> io::Result<()> {
+        let is_before = |a: &Roster, b: &Roster| b.follows(a) && a.first_run < b.first_run;
+        for it in &self.refused {
+            if it.standing == Standing::Offered || !is_before(new, &it.roster) {
+                let path = refused_path(self.folder, it.roster.serial(), it.standing);
+                absent_is_fine(fs::remove_file(path))?;
+            }
         }
-        let mut void = self.waiting.iter().filter(|it| is_void(&it.card.roster));
-        void.try_for_each(|it| discard(self.folder, it.fleet.epoch()))
+        let stays = |it: &&Identity| {
+            it.standing() == Standing::Confirmed && is_before(&it.card.roster, new)
+        };
+        (self.waiting.iter().filter(|it| !stays(it)))
+            .try_for_each(|it| discard(self.folder, it.fleet.epoch()))
     }
 
-    /// Has `write` make an epoch, puts it in its place once it is whole on the disk, and erases any
-    /// that it cancels.
+    /// Has `write` make an epoch, and puts it in the place of any later one once it is whole on the disk.
     pub fn install(
         &self,
         catalog: &Catalog,
@@ -216,51 +244,41 @@ impl<'a> Epochs<'a> {
     ) -> Result<()> {
         bring_in(self.folder, catalog, write, |new| {
             self.in_force.check_successor(new)?;
-            (self.put_in_place(new)).with_context(|| cannot_write(self.folder))
+            (self
+                .make_way_for(&new.card.roster)
+                .and_then(|()| put(self.folder, new)))
+            .with_context(|| cannot_write(self.folder))
         })
     }
 
     /// Holds the epoch of `roster` in memory, after the disk has refused its `files`. Returns whether it can.
     pub fn keep_unsaved(&self, roster: &Roster, files: Files, catalog: &Catalog) -> bool {
         let path = self.folder.epoch(roster.epoch);
-        if self.all().any(|it| roster.displaces(&it.card.roster)) || path.exists() {
+        if self.make_way_for(roster).is_err() && !self.waiting.is_empty() || path.exists() {
             return false;
         }
         unsaved::keep(path.clone(), files);
-        let new = Identity::load(&path, catalog);
-        if new
-            .and_then(|it| self.in_force.check_successor(&it))
-            .is_err()
-        {
-            unsaved::forget(&path);
-            return false;
-        }
-        // One that is cancelled is never played, even if it stays on the disk.
-        drop(self.discard_if(|it| roster.cancels(it)));
-        true
-    }
-
-    fn put_in_place(&self, new: &Identity) -> Result<()> {
-        let roster = &new.card.roster;
-        let is_displaced = |it: &Roster| roster.displaces(it) && it.serial() != roster.serial();
-        self.discard_if(is_displaced)?;
-        let is_sure = !new.is_unspread();
-        put(self.folder, new)?;
-        let is_void = |it: &Roster| is_sure && roster.cancels(it) || roster.displaces(it);
-        Ok(self.discard_if(|it| !is_displaced(it) && is_void(it))?)
+        let is_sound =
+            Identity::load(&path, catalog).and_then(|it| self.in_force.check_successor(&it));
+        is_sound.inspect_err(|_| _ = unsaved::forget(&path)).is_ok()
     }
 }
 
-impl Roster {
-    /// Whether `other` is of another chain, and was made no later. A key that has been replaced can sign
-    /// such an epoch, and so can a second copy of the operator's folder.
-    pub(super) fn displaces(&self, other: &Roster) -> bool {
-        self.epoch <= other.epoch
-            && self.issued_ms >= other.issued_ms + u64::from(self.epoch < other.epoch)
-    }
+fn refused_path(folder: &Folder, serial: Serial, standing: Standing) -> PathBuf {
+    folder.identity().join(match standing {
+        Standing::Offered => format!("{OFFERED}{serial}"),
+        Standing::Confirmed => format!("{REFUSED}{serial}"),
+    })
+}
 
-    fn cancels(&self, other: &Roster) -> bool {
-        !is_wanted(&other.link(), [&self.link()], i128::MIN)
+/// Notes that the pending epoch is confirmed. After a disk has failed at that, a start waits for its beacon.
+pub(crate) fn confirm(folder: &Folder, serial: Serial, epoch: Option<&Identity>) {
+    let _turn = lock(folder);
+    let [old, new] =
+        [Standing::Offered, Standing::Confirmed].map(|it| refused_path(folder, serial, it));
+    match epoch {
+        Some(epoch) if epoch.is_on_disk().is_ok_and(|it| it) => epoch.mark(CONFIRMED),
+        _ => drop(fs::rename(old, new)),
     }
 }
 
@@ -271,10 +289,18 @@ pub(super) fn holds_only(folder: &Folder, running: &Identity) -> bool {
 }
 
 /// The announcements that the station could not join, whether or not they still count.
-pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<u8>, Standing)> {
     let files = entries(&folder.identity()).unwrap_or_default().into_iter();
-    (files.filter(|(name, path)| name.starts_with(REFUSED) && path.extension().is_none()))
-        .filter_map(|(_, path)| fs::read(&path).ok().map(|bytes| (path, bytes)))
+    files
+        .filter(|(_, path)| path.extension().is_none())
+        .filter_map(|(name, path)| {
+            let standing = match name {
+                _ if name.starts_with(REFUSED) => Standing::Confirmed,
+                _ if name.starts_with(OFFERED) => Standing::Offered,
+                _ => return None,
+            };
+            fs::read(&path).ok().map(|bytes| (path, bytes, standing))
+        })
 }
 
 /// Erases every epoch that has lost a file, and puts `new` in the folder if that leaves none.
@@ -359,16 +385,7 @@ fn cannot_write(folder: &Folder) -> String {
     format!("cannot write to {}", folder.identity().display())
 }
 
-/// Notes that the fleet has an `epoch` which the station was handed, and erases those that it cancels.
-pub(crate) fn note_spread(folder: &Folder, epoch: &Identity, catalog: &Catalog) -> Result<()> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    for mark in [UNSPREAD, UNECHOED] {
-        absent_is_fine(fs::remove_file(epoch.path.join(mark)))?;
-    }
-    Ok(epochs.discard_if(|it| epoch.card.roster.cancels(it))?)
-}
-
-/// Keeps `epoch` from being cancelled while the handle is open. None if it has been already.
+/// Keeps `epoch` from being replaced while the handle is open. None if it has been already.
 pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>> {
     let turn = lock(folder)?;
     Ok(epoch.is_on_disk()?.then_some(turn))

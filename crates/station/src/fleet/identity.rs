@@ -188,7 +188,11 @@ impl Identity {
 
     /// Has every start from now on be in this epoch. A disk that cannot take the mark takes no epoch either.
     pub fn mark_entered(&self) {
-        let mark = self.path.join(ENTERED);
+        self.mark(ENTERED);
+    }
+
+    pub(super) fn mark(&self, name: &str) {
+        let mark = self.path.join(name);
         if !unsaved::write(&mark, &[]) {
             drop(create_private_file(&mark, &[]));
         }

@@ -2,6 +2,7 @@
 //! though its store is lost.
 
 use anyhow::Result;
+use quiet_mesh_core::change::Standing;
 use quiet_mesh_core::{Boot, Catalog, Node};
 
 use super::{Identity, Outlook, epochs};
@@ -18,9 +19,12 @@ impl Identity {
 /// Marks the next epoch of a stopped rover, as its next start would.
 pub fn mark_next_epoch(folder: &Folder, catalog: &Catalog) -> Result<()> {
     let own = epochs::current(folder, catalog)?;
-    let waiting = Outlook::read(folder, &own, catalog)?.waiting;
-    let Some(next) =
-        (waiting.first()).filter(|it| it.fleet.is_rover(it.id()) && folder.store().exists())
+    let next = Outlook::read(folder, &own, catalog)?.identity;
+    let is_sure =
+        |it: &&Identity| it.standing() == Standing::Confirmed && it.fleet.is_rover(it.id());
+    let Some(next) = next
+        .as_ref()
+        .filter(|it| is_sure(it) && folder.store().exists())
     else {
         return Ok(());
     };

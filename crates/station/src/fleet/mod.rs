@@ -31,17 +31,17 @@ pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub use in_time::mark_next_epoch;
+pub(crate) use install::{Arrival, ShutOut, install_announcement};
 pub use install::{
-    Installed, WITH_OLD_FOLDERS, install_announcement, install_epoch, replace_lost_epochs,
+    Installed, WITH_OLD_FOLDERS, catch_up, hand_announcement, install_epoch, replace_lost_epochs,
 };
-pub(crate) use install::{ShutOut, Unwanted, install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
-pub(crate) use outlook::{Offer, Outlook};
+pub(crate) use outlook::Outlook;
 pub use parent::{OperatorFolders, Parent};
 pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, random_secret, trial_announcement};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, catch_up, hand_announcement};
+pub use timeliness::check_time_to_spread;
 pub use turn::{NewEpoch, Turn};

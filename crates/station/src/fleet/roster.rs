@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Membership, Start};
-use quiet_mesh_core::change::Ancestors;
+use quiet_mesh_core::change::{Ancestors, Pending, Standing, Successor};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
@@ -43,6 +43,9 @@ pub struct Roster {
     /// If this is over 1, only the runs whose numbers it divides are played.
     #[serde(default, skip_serializing_if = "is_default")]
     pub rest: u8,
+    /// Whether it shuts out hardware that was stolen, and so goes before a rival.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_theft: bool,
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,
@@ -125,6 +128,7 @@ impl Roster {
             issued_ms: 0,
             ancestors: Ancestors::default(),
             rest: 0,
+            is_theft: false,
             season: 0,
             shift_ns: 0,
             relays: with(Role::Relay).map(|(id, _)| id).collect(),
@@ -210,7 +214,8 @@ impl Roster {
         catalog: &Catalog,
     ) -> Result<Arc<Fleet>> {
         let fence = self.fence.as_ref().map(|it| self.lay_out(it, station));
-        Ok((self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?)
+        let fleet = (self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?;
+        Ok(fleet.resting(self.rest))
     }
 
     /// All of it that bears on consensus.
@@ -310,6 +315,18 @@ impl Roster {
     /// The ancestors of a child of this epoch.
     pub fn as_parent(&self) -> Ancestors {
         self.ancestors.and(self.serial())
+    }
+
+    pub(crate) fn as_successor(&self) -> Successor {
+        Successor::of(&self.charter(), &self.trailer())
+    }
+
+    pub(crate) fn pending(&self, standing: Standing, has_keys: bool) -> Pending {
+        Pending {
+            epoch: self.as_successor(),
+            standing,
+            has_keys,
+        }
     }
 
     fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Arc<Layout>> {

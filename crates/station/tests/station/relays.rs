@@ -5,7 +5,7 @@ use std::fs;
 use quiet_mesh_core::{Courier, Fountain, Keys, PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::{Post, Scenario};
-use quiet_mesh_station::{Daemon, OperatorFolder, Secret, announce, install_announcement};
+use quiet_mesh_station::{Daemon, OperatorFolder, Secret, announce, hand_announcement};
 use quiet_mesh_testbed::roster_of;
 use serde_json::{Value, json};
 
@@ -50,7 +50,7 @@ pub fn announcement(site: &Site, first_run: Run) -> Vec<u8> {
 }
 
 pub fn rekey(site: &Site, id: StationId, announcement: &[u8]) {
-    install_announcement(&site.folder(id), announcement, &Default::default()).unwrap();
+    hand_announcement(&site.folder(id), announcement, &Default::default()).unwrap();
     site.client(id).reload().unwrap();
 }
 

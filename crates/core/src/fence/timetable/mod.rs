@@ -14,7 +14,6 @@ pub use super::frames::ACCEPTORS;
 pub use blocks::Timetable;
 pub use law::*;
 pub use layout::Layout;
-pub(crate) use load::ANNOUNCEMENT_LEN;
 pub use load::Load;
 pub use shape::Shape;
 pub(crate) use sizing::{Budget, POOLERS, SHORT_STATE};

@@ -179,7 +179,7 @@ impl Member {
         let order_bits = u32::from(load.bundle_len > 0);
         let most = (1 << (self.timetable.format().urgency_bits() - order_bits)) - 1;
         let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
-        let age = self.run.saturating_sub((label.key as u32).into());
+        let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
             Kind::Snapshot if self.timetable.has_many_cells() => 1 + u64::from(age == 0),

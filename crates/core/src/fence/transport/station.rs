@@ -302,20 +302,18 @@ impl Carrier for Fenced {
             .was_delivered(label_of(serial, announcement))
     }
 
-    fn root_holds(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
-        let label = self.round.as_ref().and_then(|it| it.roots_announcement());
-        label.is_some_and(|it| it == label_of(serial, announcement))
-    }
-
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         core::mem::take(&mut self.announcements.arrived)
     }
 
     fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
         let (preface, row_cipher) = (
-            &self.last_preface,
+            (self.round.as_ref()).map_or(Some(&self.last_preface), |it| it.preface.as_ref()),
             self.member.as_ref().and_then(|it| it.row_cipher.as_ref()),
         );
+        let Some(preface) = preface.filter(|it| it.announcement == tag_of(announcement)) else {
+            return Vec::new();
+        };
         let holds = |number: usize| {
             let byte = preface.holders.get(number / 8);
             byte.is_some_and(|it| it >> (number % 8) & 1 == 1)
@@ -327,11 +325,7 @@ impl Carrier for Fenced {
             .into_iter()
             .flat_map(|it| &it.fence().stations);
         let all = rovers.chain((self.timetable.load().rovers..).zip(stations.map(|it| it.id)));
-        let is_meant = preface.announcement == tag_of(announcement);
-        Vec::from_iter(
-            all.filter(|&(number, _)| is_meant && holds(number))
-                .map(|(_, id)| id),
-        )
+        Vec::from_iter(all.filter(|&(number, _)| holds(number)).map(|(_, id)| id))
     }
 
     fn last_report(&self) -> Option<&RunReport> {

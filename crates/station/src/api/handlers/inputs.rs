@@ -71,7 +71,10 @@ impl Handlers {
         self.shared.update(|state| {
             let first_run = state.shut_out.as_ref().map(|it| it.first_run);
             let season = state.identity.fleet.season();
-            let next = state.next_held().filter(|it| it.fleet.season() > season);
+            let next = state
+                .pending
+                .as_ref()
+                .filter(|it| it.fleet.season() > season);
             let input = input.new_season_from(next.map(|it| it.first_run()));
             let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));

@@ -4,8 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Serial;
-use crate::rekey::announcement::number_of;
+use super::serial::{Serial, number_of};
 
 /// An epoch names no more than this.
 const MOST: usize = 16;
@@ -32,14 +31,17 @@ impl Ancestors {
         self.0.is_empty()
     }
 
-    /// Whether they reach back to the number of this epoch, and do not have it.
-    pub fn leave_out(&self, serial: Serial) -> bool {
-        self.0.first().is_some_and(|it| it.0 <= number_of(serial))
-            && !self.0.contains(&name(serial))
+    /// Whether `parent` is the last, or may be.
+    pub(crate) fn end_in(&self, parent: Serial) -> bool {
+        self.0.last().is_none_or(|it| *it == name(parent))
     }
 
-    /// Whether they have another epoch under the number of this one.
-    pub fn has_rival_of(&self, serial: Serial) -> bool {
-        self.0.iter().any(|it| it.0 == number_of(serial)) && !self.0.contains(&name(serial))
+    pub(crate) fn have(&self, epoch: Serial) -> bool {
+        self.0.contains(&name(epoch))
+    }
+
+    /// Whether they reach back to the number of `epoch`, and lack it.
+    pub fn leave_out(&self, epoch: Serial) -> bool {
+        self.0.first().is_some_and(|it| it.0 <= number_of(epoch)) && !self.have(epoch)
     }
 }

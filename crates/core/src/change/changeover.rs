@@ -1,0 +1,395 @@
+//! What a running station does about the next epoch: it passes it on, confirms it, and searches for it.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::{Holdings, Pending, Refusal, Source, Standing, Successor};
+use crate::rekey::serial::number_of;
+use crate::{
+    Allowance, Courier, Fleet, Fountain, Node, Pieces, Run, RunReport, Serial, Slot, StationId,
+    Time,
+};
+
+/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks. So it makes
+/// 18 in 101 runs, five or six apart. As 101 is prime, they cannot keep missing a fleet that rests.
+const SEARCHES: u64 = 18;
+const RUNS_FOR_SEARCHES: u64 = 101;
+
+/// One beacon may hold too few pieces, and its fleet may rest. So a search that finds one goes on for a while.
+const PERIODS_TO_SEARCH_ON: Run = 7;
+
+/// With less than this between runs, a radio needs the next run's plans before this one is closed.
+const PLANS_AHEAD_NS: u64 = 3_000_000_000;
+
+/// The runs before an epoch's first that can confirm it on a fence. With two, a station may miss one. With
+/// more, an epoch that is planned for a distant run would hold up a theft.
+const CONFIRMING_RUNS: Run = 2;
+
+/// An announcement that has arrived. Nothing has checked it.
+pub enum Heard {
+    /// A fence has delivered it.
+    Whole(Vec<u8>),
+    /// It came in pieces, which are slow to put together.
+    Pieces(Pieces),
+}
+
+/// One station's part in changes of its fleet. The driver checks signatures, opens keys and saves.
+///
+/// After each [`Node::advance`] it calls [`follow`](Self::follow), and at a deadline
+/// [`end_run`](Self::end_run) first. It has each announcement that was [heard](Self::take_heard)
+/// [weighed](Self::weigh), and says what it then [holds](Self::hold). It saves a confirmation when it sees
+/// one, and changes over when the epoch [is due](Self::is_due).
+pub struct Changeover {
+    fleet: Arc<Fleet>,
+    id: StationId,
+    holdings: Holdings,
+    /// None for a station of release 0.1.0, which has no key for announcements.
+    pub courier: Option<Courier>,
+    /// Whether it has heard the pending epoch's beacon since its last run with the fleet.
+    has_begun_elsewhere: bool,
+    /// The run in which it first heard another station to have that epoch.
+    spread_in: Option<Run>,
+    /// The last run that it has counted.
+    last_ended: Option<Run>,
+    /// The runs in a row in which it has not heard most of its fleet.
+    runs_lost: u64,
+    /// The last that it played so.
+    last_lost: Option<Run>,
+    /// The runs in a row in which it was lost or beside a break, since it last heard of fewer stations.
+    runs_apart: u64,
+    searches_until: Option<Run>,
+    /// The relays that its last run heard of, or with no fence the rovers.
+    company: usize,
+}
+
+impl Heard {
+    /// Its bytes, and whether a beacon has brought them. Pieces that give none are no fault: others follow.
+    pub fn decode(self) -> Option<(Vec<u8>, bool)> {
+        match self {
+            Heard::Whole(bytes) => Some((bytes, false)),
+            Heard::Pieces(pieces) => {
+                let has_begun = pieces.has_begun;
+                Some((pieces.decode()?, has_begun))
+            }
+        }
+    }
+}
+
+impl Changeover {
+    /// That of station `id`, which is in the epoch of `fleet`, and holds no other.
+    pub fn new(
+        fleet: Arc<Fleet>,
+        id: StationId,
+        in_force: Serial,
+        courier: Option<Courier>,
+    ) -> Self {
+        let pending = None;
+        Changeover {
+            fleet,
+            id,
+            holdings: Holdings { in_force, pending },
+            courier,
+            has_begun_elsewhere: false,
+            spread_in: None,
+            last_ended: None,
+            runs_lost: 0,
+            last_lost: None,
+            runs_apart: 0,
+            searches_until: None,
+            company: 0,
+        }
+    }
+
+    /// Goes on as `next`, in another epoch. A station that was lost is so until it hears otherwise.
+    pub fn succeed(&mut self, next: Changeover) {
+        let (runs_lost, last_lost) = (self.runs_lost, self.last_lost);
+        *self = Changeover {
+            runs_lost,
+            last_lost,
+            ..next
+        };
+    }
+
+    /// The epoch that may follow.
+    pub fn pending(&self) -> Option<&Pending> {
+        self.holdings.pending.as_ref()
+    }
+
+    /// The same, if it is sure to.
+    pub fn confirmed(&self) -> Option<&Pending> {
+        self.pending()
+            .filter(|it| it.standing == Standing::Confirmed)
+    }
+
+    /// Decides on a signed epoch that was heard, in a beacon or not. Returns as what the driver is to take it,
+    /// or None if the station has it.
+    pub fn weigh(
+        &self,
+        new: &Successor,
+        is_in_beacon: bool,
+        node: &Node,
+    ) -> Result<Option<Source>, Refusal> {
+        // A station that left its fleet for each beacon would move the border by one hop a run. So it
+        // brings the epoch to the others, and they leave together.
+        let is_for_all = self.is_with_fleet(node) && new.ancestors.end_in(self.holdings.in_force);
+        let source = if is_in_beacon && !is_for_all {
+            Source::Beacon
+        } else {
+            Source::Offer
+        };
+        let run = node.keys().run();
+        let standing = self.holdings.admit(new, source, run)?;
+        // Those that it has lost touch with may have confirmed its own, and counted it.
+        let may_have_begun =
+            |it: &&Pending| it.epoch.first_run <= run + CONFIRMING_RUNS * self.fleet.rest();
+        if let Some(held) = self.pending().filter(may_have_begun)
+            && held.epoch.serial != new.serial
+            && source == Source::Offer
+            && self.runs_lost > 0
+        {
+            return Err(Refusal::Busy(number_of(held.epoch.serial)));
+        }
+        let is_held = |it: &Pending| (it.epoch.serial, it.standing) == (new.serial, standing);
+        Ok((!self.pending().is_some_and(is_held)).then_some(source))
+    }
+
+    /// Says which epoch is pending, and what of it to pass on: its announcement, [abridged](crate::abridge)
+    /// by the one in force, or nothing if it went by hand. A confirmation stands, though the disk has lost it.
+    pub fn hold(&mut self, mut pending: Option<Pending>, abridged: &[u8]) {
+        match (&self.holdings.pending, &mut pending) {
+            (Some(old), Some(new)) if old.epoch == new.epoch => {
+                new.standing = new.standing.max(old.standing)
+            }
+            _ => (self.has_begun_elsewhere, self.spread_in) = (false, None),
+        }
+        if let Some(courier) = &mut self.courier {
+            courier.pass_on(
+                pending
+                    .as_ref()
+                    .and_then(|it| Fountain::new(it.epoch.serial, abridged)),
+            );
+            if pending.as_ref().is_some_and(|it| it.has_keys) {
+                courier.answer_roll();
+            }
+        }
+        self.holdings.pending = pending;
+    }
+
+    /// Acts on what the `node` has heard so far, and gives it the announcement to carry.
+    pub fn follow(&mut self, node: &mut Node) {
+        let Some(courier) = &mut self.courier else {
+            return;
+        };
+        // With no fence, one that the operator has confirmed here could reach only some in time, and split them off.
+        if let Some((pending, time)) = self.holdings.pending.as_ref().zip(node.time())
+            && self.fleet.fence().is_none()
+            && pending.standing == Standing::Confirmed
+            && !courier.is_spread()
+            && let Some((_, bytes)) = courier.blob()
+            && time.next_run() + Allowance::of(&self.fleet, bytes.len() as u16).forced
+                > pending.epoch.first_run
+        {
+            courier.pass_on(None);
+        }
+        node.announce(courier.blob().as_slice());
+        courier.note_delivery(|serial, bytes| node.was_delivered(serial, bytes));
+        self.has_begun_elsewhere |= courier.take_sighting();
+        self.spread_in = (self.spread_in).or(courier.is_spread().then(|| node.keys().run()));
+        let is_offered = |it: &&Pending| it.standing == Standing::Offered;
+        if (self.pending().filter(is_offered))
+            .is_some_and(|it| self.is_confirmed(it.epoch.first_run, node))
+        {
+            self.holdings
+                .pending
+                .iter_mut()
+                .for_each(|it| it.standing = Standing::Confirmed);
+        }
+    }
+
+    /// Notes how the run went whose deadline the `node` has just passed.
+    pub fn end_run(&mut self, node: &Node) {
+        let run = node.keys().run();
+        let (report, before) = (node.last_report(), self.last_ended.replace(run));
+        // The first deadline that it sees may be of a run from before its start, or before its epoch.
+        if before == Some(run) || before.is_none() && report.is_none() || !self.fleet.plays(run) {
+            return;
+        }
+        let has_fleet = report.is_some_and(|it| self.has_most_of_the_fleet(it));
+        let is_apart = !has_fleet || report.is_some_and(|it| self.is_beside_a_break(it));
+        self.runs_lost = (self.runs_lost + 1) * u64::from(!has_fleet);
+        self.last_lost = report
+            .filter(|_| !has_fleet)
+            .map(|it| it.run)
+            .or(self.last_lost);
+        // Those that have just left may have found a later epoch, and now send its beacon.
+        let company = report.and_then(|it| self.company_in(it)).unwrap_or(0);
+        if company < core::mem::replace(&mut self.company, company) {
+            self.runs_apart = 0;
+        }
+        self.runs_apart = (self.runs_apart + 1) * u64::from(is_apart);
+        if let Some(courier) = &mut self.courier {
+            self.has_begun_elsewhere =
+                (courier.take_sighting() || self.has_begun_elsewhere) && !has_fleet;
+            courier.enrol(|bytes| node.holders(bytes));
+            if has_fleet {
+                courier.release();
+            }
+        }
+    }
+
+    /// The announcements that have arrived. One from a beacon waits for the deadline, so that no station
+    /// changes its schedule in mid-run.
+    pub fn take_heard(&mut self, node: &mut Node) -> Vec<Heard> {
+        // The deadline may confirm an epoch that is late, and no rival must get in before that.
+        let is_late = |it: &Pending| it.epoch.first_run <= node.keys().run();
+        if self.fleet.fence().is_some()
+            && self.pending().is_some_and(is_late)
+            && !self.is_between_runs(node)
+        {
+            return Vec::new();
+        }
+        let slot = if self.is_between_runs(node) {
+            Slot::MAX
+        } else {
+            0
+        };
+        let pieces = self.courier.as_mut().and_then(|it| it.take_pieces(slot));
+        let whole = node.take_announcements().into_iter().map(Heard::Whole);
+        whole.chain(pieces.map(Heard::Pieces)).collect()
+    }
+
+    /// Writes what the station says in `slot`: a piece of an announcement, or else the `node`'s frame.
+    pub fn frame(&mut self, node: &Node, slot: Slot, frame: &mut [u8]) {
+        let courier = self.courier.as_mut();
+        if !courier.is_some_and(|it| it.frame(node.keys(), slot, || node.spares(slot), frame)) {
+            node.frame(slot, frame);
+        }
+    }
+
+    /// Takes what the radio received in `slot`, beside the `node`, which must hear nothing once it is shut out.
+    pub fn hear(&mut self, node: &Node, slot: Slot, frame: &[u8]) {
+        if let Some(courier) = self.courier.as_mut().filter(|_| node.time().is_some()) {
+            courier.hear(node.keys(), slot, frame);
+        }
+    }
+
+    /// Takes a frame that a search has brought. Returns whether it is a later epoch's beacon.
+    pub fn overhear(&mut self, frame: &[u8]) -> bool {
+        let is_news = self.courier.as_mut().is_some_and(|it| it.overhear(frame));
+        if is_news {
+            self.searches_until = self.last_ended.map(|run| run + PERIODS_TO_SEARCH_ON);
+        }
+        is_news
+    }
+
+    /// Whether to listen for another epoch's beacon until the next run. Either side of a break may have the
+    /// later epoch, so both search.
+    pub fn searches(&self) -> bool {
+        let is_turn = |it| it * SEARCHES % RUNS_FOR_SEARCHES < SEARCHES;
+        self.last_ended < self.searches_until || self.runs_apart.checked_sub(1).is_some_and(is_turn)
+    }
+
+    /// Whether the station is to change over, so as to play `run` in the pending epoch.
+    pub fn is_due(&self, run: Run) -> bool {
+        self.confirmed()
+            .is_some_and(|it| it.has_keys && it.epoch.first_run <= run)
+    }
+
+    /// Whether the fleet plays `run` in an epoch that the station has no keys for.
+    pub fn is_shut_out(&self, run: Run) -> bool {
+        self.confirmed()
+            .is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
+    }
+
+    /// The runs in a row in which the station has not heard most of its fleet.
+    pub fn runs_lost(&self) -> u64 {
+        self.runs_lost
+    }
+
+    /// Whether what the `node` has heard confirms the offered epoch, which has this `first_run`.
+    fn is_confirmed(&self, first_run: Run, node: &Node) -> bool {
+        if self.has_begun_elsewhere && self.is_between_runs(node) && !self.is_with_fleet(node) {
+            return true;
+        }
+        // One that is late begins between two runs.
+        if first_run <= node.keys().run() && !self.is_between_runs(node) {
+            return false;
+        }
+        if self.fleet.fence().is_none() {
+            return self.is_confirmed_by_gossip(first_run, node);
+        }
+        let last_run = node.last_report().map(|it| it.run);
+        let (Some(courier), Some(run)) = (&self.courier, node.playing().or(last_run)) else {
+            return false;
+        };
+        run + CONFIRMING_RUNS * self.fleet.rest() >= first_run
+            && courier.blob().is_some_and(|(_, bytes)| {
+                let holders = BTreeSet::from_iter(node.holders(bytes));
+                self.fleet.is_most_of_the_fence(|id| holders.contains(&id))
+            })
+    }
+
+    /// With no fence the roll may take many runs to come back. So an announcement has all its time to meet
+    /// any rival. One that is late has had no such time, and gets a whole run.
+    fn is_confirmed_by_gossip(&self, first_run: Run, node: &Node) -> bool {
+        let (run, timing) = (node.keys().run(), self.fleet.timing());
+        let slot = match timing.period_ns - timing.ns_at(timing.cutoff_slot) < PLANS_AHEAD_NS {
+            true => timing.slots_per_run / 2,
+            false => timing.cutoff_slot,
+        };
+        let has_had_time = match first_run > run {
+            true => {
+                run + self.fleet.rest() >= first_run && node.time() >= Some(Time::At { run, slot })
+            }
+            false => self.spread_in < Some(run) && self.fleet.plays(run),
+        };
+        // In the run that mends a break, it may yet have to hear of a rival. A relay here counts nobody.
+        let has_fleet = !self.fleet.is_rover(self.id)
+            || self.last_lost.is_none_or(|it| it + self.fleet.rest() < run)
+                && node
+                    .last_report()
+                    .is_some_and(|it| self.has_most_of_the_fleet(it));
+        has_had_time && has_fleet && (self.spread_in.is_some() || self.fleet.rovers() == 1)
+    }
+
+    fn is_between_runs(&self, node: &Node) -> bool {
+        !matches!(node.time(), Some(Time::At { slot, .. }) if slot < self.fleet.timing().slots_per_run)
+    }
+
+    fn is_with_fleet(&self, node: &Node) -> bool {
+        node.time().is_some() && node.last_report().is_some() && self.runs_lost == 0
+    }
+
+    /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
+    /// for a quorum. A fixed station goes by the relays alone, since posts hear when one catches up.
+    fn has_most_of_the_fleet(&self, report: &RunReport) -> bool {
+        let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > self.fleet.rovers());
+        let has_relays = (report.relays_down.as_ref())
+            .is_some_and(|down| self.fleet.is_most_of_the_fence(|id| !down.contains(&id)));
+        let is_free = self.fleet.index_of(self.id).is_none();
+        has_relays || is_free && (report.stall.is_none() || has_rovers)
+    }
+
+    fn company_in(&self, report: &RunReport) -> Option<usize> {
+        match self.fleet.fence() {
+            Some(it) => (it.fence().stations.len()).checked_sub(report.relays_down.as_ref()?.len()),
+            None => report.rovers_heard,
+        }
+    }
+
+    /// Whether a quarter of the relays in a fixed station's reach are unheard, which scattered failures seldom
+    /// make. With no fence no station knows who is near, so it goes by a tenth of all rovers.
+    fn is_beside_a_break(&self, report: &RunReport) -> bool {
+        let Some(fence) = self.fleet.fence().map(|it| it.fence()) else {
+            return (report.rovers_heard).is_some_and(|it| 10 * it <= 9 * self.fleet.rovers());
+        };
+        let (Some(own), Some(down)) = (self.fleet.index_of(self.id), &report.relays_down) else {
+            return false;
+        };
+        let place = fence.stations[usize::from(own)].place();
+        let near =
+            (fence.stations.iter()).filter(|it| it.place().distance(place) <= fence.design.reach_m);
+        4 * near.clone().filter(|it| down.contains(&it.id)).count() >= near.count()
+    }
+}
