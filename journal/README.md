@@ -319,6 +319,8 @@ These apply to a fleet with no fence.
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
 - [A sealed length showed true ids](bugs/a-sealed-length-showed-true-ids.md)
+- [The losses that had only been read, played](bugs/the-table-of-losses-played.md)
+- [An old image left inputs `unknown`](bugs/an-old-image-left-inputs-unknown.md)
 - [A backup from a second recovery lost an input that it held, and called it counted](bugs/a-backup-from-a-second-recovery-lost-its-input.md)
 - [A backup from a wrong clock counted an input twice](bugs/a-backup-from-a-wrong-clock-counted-twice.md)
 - [A backup from 0.3.0 vouched for an input that it lacked](bugs/a-backup-of-format-5-vouched-for-a-later-input.md)

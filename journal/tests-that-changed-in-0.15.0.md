@@ -37,3 +37,5 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |
 | `an_order_that_only_its_sender_committed_…` | An order to one rover is delivered by run 0, not 2 | It asserts that the rover has learned run 0, and still that run 2 repeats the order |
 | `under_random_faults_no_run_is_undone_…`, again | One more run may carry an order after the run that `delivered` names | That is the run whose late receipts deliver it. Only holders of the named run or an earlier one count. It is looser by that one run |
+| `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
+| `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |

@@ -160,8 +160,18 @@ impl Client {
             resend.date.clone_from(&wait);
         }
         self.note(delivery, status, resend.as_ref());
-        if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes()) {
-            check_knows_every_key(delivery.submission(), status, why)?;
+        if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes())
+            && let Err(refusal) = check_knows_every_key(delivery.submission(), status, why)
+        {
+            // A key that the station holds is a repeat, and gets its first answer.
+            let found = self.track(
+                &Receipt::unanswered(0),
+                Some(delivery.key()),
+                0,
+                Duration::ZERO,
+            )?;
+            found.receipt.number.ok_or(refusal)?;
+            delivery.may_have_been_sent(&notes::at_any_time());
         }
         let now = now_by(status, delivery.submission().unanswered.is_some())?;
         delivery.date_by_wait(wait.as_ref());

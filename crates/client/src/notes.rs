@@ -58,11 +58,16 @@ pub(crate) fn first_sending_in_database(
     }));
     String::from_utf8_lossy(&database)
         .contains(&row)
-        .then(|| Resend {
-            unanswered: 0,
-            epoch: 0,
-            date: Some(Receipt::unanswered(0)),
-        })
+        .then(at_any_time)
+}
+
+/// Stands for a first sending of which nothing is known.
+pub(crate) fn at_any_time() -> Resend {
+    Resend {
+        unanswered: 0,
+        epoch: 0,
+        date: Some(Receipt::unanswered(0)),
+    }
 }
 
 impl Note {

@@ -370,6 +370,7 @@ impl Builder<'_> {
     ) -> Logged {
         Logged {
             earliest: None,
+            season: None,
             number,
             key,
             field: (self.log.fields.get(field)).map_or(String::new(), |it| it.name.clone()),

@@ -6,7 +6,7 @@ use super::{Event, Node};
 use crate::storage::log::keeper::Step;
 use crate::{
     Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Receipt,
-    Refusal, Resend, Run, Screened, Store, StoreError, Time,
+    Refusal, Resend, Run, Screened, Store, StoreError, Time, Write,
 };
 
 impl Node {
@@ -95,6 +95,11 @@ impl Node {
         if let Some(leap) = receipt.leap().filter(|_| self.must_doubt_date(receipt)) {
             self.account.saver.step(Step::DoubtUntil(leap));
         }
+    }
+
+    /// Saves an [`Inquiry::proof`].
+    pub fn save_proof(&mut self, proof: Write) {
+        (proof.into_iter()).for_each(|record| self.account.saver.save_record(record));
     }
 
     /// The last commit that its log has followed. It knows nothing of the tallies of any later season.

@@ -55,6 +55,9 @@ pub enum Record {
     Session(u64),
     /// The place of the latest input with a key, by the key's hash. It follows from the inputs.
     Key(u64),
+    /// A run that has counted an input which the log lacks, as a client's receipt has proven. It goes by the
+    /// hash of the input's number, and by that of its key.
+    Proof(u64),
     /// The head of the log. It is the last record of every write.
     Log,
 }
@@ -81,13 +84,14 @@ impl Record {
             Record::Session(id) => (24, id),
             Record::Key(hash) => (25, hash),
             Record::Endorsed => (27, 0),
+            Record::Proof(hash) => (48, hash),
         }
     }
 
     /// The record that has this [`key`](Self::key).
     pub fn from_key(key: (u8, u64)) -> Option<Self> {
         use Record::*;
-        let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
+        let numbered = [Outcome, Learned, Held, Input, Session, Key, Proof].map(|kind| kind(key.1));
         let single = [
             Head,
             Snapshot,
@@ -244,6 +248,11 @@ impl Store for Edit<'_> {
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
         self.changes.extend(write.iter().cloned());
         Ok(())
+    }
+
+    /// No edit adds an outcome.
+    fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {
+        self.store.next_run(from)
     }
 }
 

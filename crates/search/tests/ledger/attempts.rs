@@ -247,3 +247,35 @@ fn the_logs_of_both_machines_tell_whether_a_dropped_input_was_counted() {
         assert_eq!(told.unwrap(), Some(was_counted), "{amount} {runs}");
     }
 }
+
+#[test]
+fn an_entry_whose_commit_the_other_machine_missed_is_not_taken_for_uncounted() {
+    let input = by(500).key("k");
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
+    let unanswered = Some(receipt.first_run);
+    fleet
+        .offer(Input {
+            unanswered,
+            ..input
+        })
+        .unwrap();
+    let spare = fleet.0[X].store.clone();
+    fleet.take_back(&original);
+    fleet.play(1);
+    assert_eq!(fleet.dropped(), [quiet_mesh_core::Change::Add(500)]);
+    let original = fleet.0[X].store.clone();
+    fleet.0.crash(X);
+    fleet.replace(true);
+    fleet.put_back(X, &spare, Lost);
+    fleet.enter_and_crash();
+    assert_eq!(fleet.play(1), 600);
+    let other = fleet.0[X].clone();
+    fleet.take_back(&original);
+    let told = [0, 2].map(|runs| {
+        (0..runs).for_each(|_| _ = fleet.play(1));
+        let [own, others] = [&fleet.0[X], &other].map(|it| it.node.inquiry(None));
+        let logs = [(&own, &fleet.0[X].store as _), (&others, &other.store as _)];
+        Inquiry::was_counted_by_any(&receipt, &logs).unwrap()
+    });
+    assert_eq!(told, [None, Some(true)]);
+}

@@ -199,3 +199,22 @@ fn an_input_from_before_its_season_s_first_commit_stays_counted_after_a_lost_log
         (7, Fate::Counted { run: 3 })
     );
 }
+
+/// The stray is an image, so it learns of the season across a gap.
+#[test]
+fn a_stray_s_correction_that_is_repeated_with_no_date_takes_nothing_from_the_next_season() {
+    let (mut fleet, mut stray) = (Fleet::new(), Fleet::new());
+    fleet.wipe(Lost);
+    fleet.new_season();
+    fleet.play(1);
+    fleet.add(70);
+    assert_eq!(fleet.play(2), 70);
+    stray.cut_off(true);
+    stray.play(3);
+    stray.offer(by(-40).key("k")).unwrap();
+    fleet.put_back(X, &stray.0[X].store, Lost);
+    assert_eq!(fleet.play(3), 70);
+    assert_eq!(fleet.offer(by(-40).key("k")), Err(Refusal::SeasonClosed));
+    fleet.resend_dropped();
+    assert_eq!(fleet.play(2), 70);
+}

@@ -146,8 +146,18 @@ fn known_issue_so_is_one_from_a_wrong_clock_that_had_passed_its_proof() {
 }
 
 #[test]
+fn an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_as_it_recovers() {
+    put_back_an_image_from_a_wrong_time(2);
+}
+
+#[test]
 #[should_panic(expected = "a commit is told as an abort")]
-fn known_issue_an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort() {
+fn known_issue_an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_at_once() {
+    put_back_an_image_from_a_wrong_time(0);
+}
+
+/// It is asked so many `runs` later.
+fn put_back_an_image_from_a_wrong_time(runs: usize) {
     let mut fleet = Fleet::new();
     let keys = fleet.0[X].keys.clone();
     let image = fleet.mislead_to(4, |it| {
@@ -161,10 +171,28 @@ fn known_issue_an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort() {
     fleet.0.crash(X);
     fleet.0[X].keys = keys;
     fleet.put_back(X, &image, Lost);
-    fleet.play(2);
+    (0..runs).for_each(|_| _ = fleet.play(1));
     let told = fleet.0.outcome(X, 5).unwrap();
     assert!(
         told.is_none_or(|it| it.decision.is_some()),
         "a commit is told as an abort"
     );
+}
+
+/// An image from before a longer period counts the runs ahead, until it hears of that epoch.
+#[test]
+fn an_image_that_has_gone_back_keeps_what_it_has_taken_since_its_return() {
+    let mut fleet = Fleet::new();
+    let (image, keys) = (fleet.0[X].store.clone(), fleet.0[X].keys.clone());
+    fleet.add(20);
+    fleet.play(8);
+    fleet.lose_store(X, &image, Lost);
+    fleet.0[X].keys = keys;
+    let earlier = fleet.mislead_to(14, |it| it.add(4000));
+    let receipt = fleet.add(3);
+    assert!(receipt.leap().is_some());
+    // A commit proves only the dates of its own start.
+    fleet.restart(X);
+    assert_eq!(fleet.play(3), 4123);
+    assert!(fleet.is_counted(&earlier) && fleet.is_counted(&receipt));
 }

@@ -612,3 +612,47 @@ fn a_wait_on_a_lost_input_ends_with_a_mark_of_the_salt_that_another_s_resend_bri
     let fate = site.client(0).track(&receipt, None, 0, LONG).unwrap().fate;
     assert_eq!(fate, Fate::Lost { run: 4 });
 }
+
+#[test]
+fn a_counted_correction_is_told_counted_in_the_next_season_to_a_client_with_no_notes() {
+    let mut site = Site::start(&rovers(4));
+    let correction = |key| Submission::subtract(2).key(key);
+    site.add(0, 5, "sample");
+    site.client(0).submit(&correction("fix")).unwrap();
+    crate::epochs::announce_season(&site, rovers(4), 3);
+    site.play_through(4);
+    site.add(0, 5, "of the next season");
+    let client = (site.client(0)).with_notes(Some(site.path("fleet/roster.json/notes")));
+    let mut repeat = Delivery::new(correction("fix"));
+    client.deliver(&mut repeat, LONG).unwrap();
+    assert_eq!(repeat.fate(), Some(&Fate::Counted { run: 0 }));
+    let other = client.deliver(&mut Delivery::new(correction("other")), LONG);
+    assert_eq!(problem(other), "not-noted");
+}
+
+#[test]
+fn what_one_client_s_receipt_has_proven_is_told_to_a_client_with_an_older_one() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let track = |site: &Site, receipt| {
+        let client = site.client(0);
+        client.track(receipt, Some("k"), 0, Duration::ZERO).unwrap()
+    };
+    let old = site.offer(0, 5, Some("k")).unwrap().receipt;
+    site.start_stations([0]);
+    site.play_through(2);
+    let new = track(&site, &old).receipt;
+    site.restart_wiped(0);
+    site.play_through(4);
+    assert_eq!(track(&site, &old).fate, Fate::Unknown { run: 4 });
+    assert_eq!(track(&site, &new).fate, Fate::Counted { run: 2 });
+    site.play_through(5);
+    site.start_stations([0]);
+    for receipt in [&old, &quiet_mesh_client::Receipt::unanswered(1)] {
+        assert_eq!(track(&site, receipt).fate, Fate::Counted { run: 2 });
+    }
+    assert_eq!(problem(site.offer(0, 6, Some("k"))), "key-reused");
+    let mut repeat = Delivery::new(Submission::add(5).key("k"));
+    site.client(0).deliver(&mut repeat, LONG).unwrap();
+    assert_eq!(repeat.fate(), Some(&Fate::Counted { run: 2 }));
+}

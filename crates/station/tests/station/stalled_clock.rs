@@ -35,6 +35,20 @@ fn an_order_is_dated_by_a_fresh_reading() {
     });
 }
 
+/// So it is for a rover that was paused while the channel played on.
+#[test]
+fn an_input_is_told_no_first_run_that_has_started() {
+    let (site, mut line) = stall(Clock::Virtual);
+    scope(|scope| {
+        let first_run = scope.spawn(|| site.add(0, 1, "a"));
+        messages(&mut line, 1, true).expect("the station asks for the time");
+        let now = Time::At { run: 1, slot: 0 };
+        let backlog = encoded(&[ToStation::Time(now), ToStation::Now(now)]);
+        line.write_all(&backlog).unwrap();
+        assert_eq!(first_run.join().unwrap(), 2);
+    });
+}
+
 #[test]
 fn a_real_clock_that_stands_raises_an_alarm_and_dates_nothing() {
     let (site, _line) = stall(Clock::Real);

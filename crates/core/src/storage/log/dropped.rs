@@ -61,6 +61,10 @@ impl Inquiry {
         let gaps = logs.iter().flat_map(|it| &it.0.keeper.log.gaps);
         let rows = Vec::from_iter(gaps.map(|it| it.row).filter(|it| it.run >= Some(since.run)));
         let mut is_sure = (rows.iter()).all(|&row| logs.iter().any(|it| it.0.has_written(row)));
+        // Hardware that is just back has yet to see who wrote the row meanwhile.
+        let own = &logs[0].0.keeper;
+        is_sure &= own.log.followed >= Some(own.fleet.link().start.run);
+        let own = &own.log;
         for &(inquiry, store) in logs {
             let log = &inquiry.keeper.log;
             let found = log.find(key, store)?.map(|it| it.1);
@@ -71,9 +75,11 @@ impl Inquiry {
                         return Ok(Some(true));
                     }
                     // Its log keeps it, unless a row has been written since.
-                    let own = &logs[0].0.keeper.log;
                     is_sure &= own.is_within_watermark(input.since)
                         || own.member.is_some_and(|it| it.covers(input.since));
+                    // Its rover may have missed the commit of its last entry. Only a later row tells.
+                    let entered = log.stints.last().map(|it| it.last);
+                    is_sure &= entered < Some(input.due) || entered <= own.followed;
                 }
                 Some(input) if !input.is_dropped() => return Ok(Some(true)),
                 Some(_) => {}

@@ -5,12 +5,14 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
+use super::proof::Proof;
 use super::receipt::digest_of_body;
 use super::records::{Logged, State, hash_key};
 use super::total::TotalReport;
 use super::{Stamp, Writer};
 use crate::{
     Change, Decision, Input, Outcome, Receipt, Refusal, Resend, Run, Screened, Store, StoreError,
+    Write,
 };
 
 /// What has become of an acknowledged input.
@@ -127,8 +129,19 @@ impl Inquiry {
     pub fn screen(&self, input: Input, store: &dyn Store) -> Result<Screened, StoreError> {
         let known =
             (input.key.as_ref()).map_or(Ok(None), |it| self.keeper.log.find_key(it, store))?;
+        let is_held = known.as_ref().is_some_and(|(_, it)| !it.is_dropped());
+        let key = input.key_hash().filter(|_| !is_held);
+        let proof = key.map_or(Ok(None), |it| Proof::of_key(it, store))?;
+        let repeat = match (proof, input.resolve(&self.keeper.log.fields)) {
+            // The log has no receipt to give for it, but its fate tells.
+            (Some(it), Ok((_, change))) if it.suits(&input.field, change) => {
+                Some(Err(Refusal::Unsettled))
+            }
+            (Some(_), _) => Some(Err(Refusal::KeyReused)),
+            (None, _) => known.and_then(|it| self.keeper.repeat(&input, &it.1, self.next_run)),
+        };
         Ok(Screened {
-            repeat: known.and_then(|it| self.keeper.repeat(&input, &it.1, self.next_run)),
+            repeat,
             ..Screened::new(input)
         })
     }
@@ -311,6 +324,12 @@ impl Inquiry {
             }
             _ => {}
         }
+        // With no number it stands for any sending of its key.
+        if let Some(key) = receipt.key.filter(|_| receipt.number.is_none())
+            && let Some(Proof { run, .. }) = Proof::of_key(key, store)?
+        {
+            return Ok(Fate::Counted { run });
+        }
         if let Some(gap) = log.gaps.iter().find(|it| receipt.is_in(it.row)) {
             // Another machine may have had an earlier sending counted, in an earlier season.
             let is_of_season =
@@ -329,7 +348,7 @@ impl Inquiry {
                     receipt.mark_held(self.keeper.standing);
                     Ok(Fate::Counted { run })
                 }
-                None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
+                None => self.in_doubt(receipt, receipt.last(), store),
             };
         }
         let state = state.map(|it| it.0);
@@ -346,7 +365,7 @@ impl Inquiry {
         if is_settled && receipt.key.is_none() || may_be_at_a_spare || !self.is_in_no_row(receipt) {
             // No later sending can clear that up, and each process that repeats the key makes one.
             let sent = receipt.number.map_or(receipt.since(), |_| receipt.last());
-            return self.when_member(sent, |run| Fate::Unknown { run }, store);
+            return self.in_doubt(receipt, sent, store);
         }
         // A process that has slept does not know what its term has taken since. Nor does a mark stay
         // true for a client that has had no answer, and may send the input again.
@@ -364,6 +383,34 @@ impl Inquiry {
             .last()
             .join(if is_early { receipt.since() } else { since });
         self.when_member(last, |run| Fate::Lost { run }, store)
+    }
+
+    /// The fate of an input of which neither the log nor its `receipt` can tell. Another client's may have.
+    fn in_doubt(
+        &self,
+        receipt: &Receipt,
+        last: Stamp,
+        store: &dyn Store,
+    ) -> Result<Fate, StoreError> {
+        match (receipt.number).map_or(Ok(None), |it| Proof::of_number(it, store))? {
+            Some(Proof { run, .. }) => Ok(Fate::Counted { run }),
+            None => self.when_member(last, |run| Fate::Unknown { run }, store),
+        }
+    }
+
+    /// What to [save](crate::Node::save_proof) of an answer that only its receipt's marks have proven, so that
+    /// a client with an older receipt hears the same.
+    pub fn proof(&self, tracked: &Tracked, store: &dyn Store) -> Result<Write, StoreError> {
+        let (receipt, log) = (&tracked.receipt, &self.keeper.log);
+        let (Fate::Counted { run }, Some(number)) = (&tracked.fate, receipt.number) else {
+            return Ok(Write::new());
+        };
+        let place = log.place_of_number(number, store)?;
+        let is_dropped = |place| Ok(log.get(place, store)?.is_some_and(|it| it.is_dropped()));
+        match self.is_in_gap(*run) && place.map_or(Ok::<_, StoreError>(true), is_dropped)? {
+            true => Proof::records(receipt, *run, store),
+            false => Ok(Write::new()),
+        }
     }
 
     fn since_of(&self, receipt: &Receipt) -> Stamp {

@@ -290,7 +290,8 @@ impl Log {
             else {
                 continue;
             };
-            if gap.is_some() && input.since.run <= self.early_until {
+            // Only an early row can have an input before its date, whatever this log's own clock has done.
+            if gap.is_some() && self.early_until == Run::MAX {
                 input.since.run = input.earliest.take().unwrap_or(input.since.run);
             }
             let mut verdict = match input.change {
@@ -418,9 +419,14 @@ impl Log {
             if let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
                 input.due = input.due.min(next_run.max(count(self.row.run)));
                 input.given.run = input.given.run.min(next_run);
-                input.since.run = earliest
-                    .run
-                    .min(input.earliest.take().unwrap_or(input.since.run));
+                // A row that has an input before an unproven date is early, so that date still holds beside any other.
+                input.since.run = match &mut input.earliest {
+                    Some(run) => {
+                        *run = earliest.run.min(*run);
+                        input.since.run.min(next_run)
+                    }
+                    None => input.since.run.min(earliest.run),
+                };
                 input.since.epoch = input.since.epoch.min(earliest.epoch);
                 edit.set(Record::Input(place), &input);
             }

@@ -270,6 +270,7 @@ impl Keeper {
             due: run,
             state: State::Held,
             earliest: Some(earliest).filter(|&it| it < since.unwrap_or(now).run),
+            season: Some(self.log.season),
         };
         let is_in_doubt = |lost| match since {
             Some(since) => self.log.is_within_watermark(since),
@@ -301,6 +302,12 @@ impl Keeper {
         }
         if given.is_none() && input.date.is_none() && self.may_be_overtaken(since, field, change) {
             return Err(Refusal::Unsettled);
+        }
+        let first_season = dropped.and_then(|it| it.season);
+        if matches!(change, Change::Subtract(_))
+            && first_season.is_some_and(|it| it < self.log.season)
+        {
+            return Err(Refusal::SeasonClosed);
         }
         self.check_use(&screened, (field, given), run)?;
         let (total, log) = (self.log.totals[field], &mut self.log);
@@ -420,6 +427,7 @@ impl Keeper {
             due: log.last_due,
             state: State::Held,
             earliest: None,
+            season: Some(log.season),
         };
         log.append(&logged, edit);
         Ack::new(self.receipt(&logged, Receipt::default()), false)

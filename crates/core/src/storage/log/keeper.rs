@@ -4,6 +4,7 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 
 use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
@@ -12,7 +13,7 @@ use crate::snapshot::claim::{self, Basis, Claim, Salt, named, next_salt};
 use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
-use crate::{Fleet, Outcome, Recovery, Run, StationId, StoreError, Time};
+use crate::{Fleet, Outcome, Record, Recovery, Run, StationId, Store, StoreError, Time};
 
 /// A log that has had a gap within so many runs lets a copy keep the row. Each gap costs their id a run.
 /// The second is for a log with an input that waits.
@@ -371,6 +372,9 @@ impl Keeper {
         if let Standing::Claimant { since, salt, .. } = self.standing
             && is_granted
         {
+            if followed.gap.is_some_and(|it| !it.is_handover) && self.log.followed.is_some() {
+                erase_aborts(count(self.log.followed)..count(since), edit)?;
+            }
             let is_recovery = outcome.recovering || followed.gap.is_some();
             outcome.recovery = is_recovery.then(|| {
                 Box::new(Recovery {
@@ -435,4 +439,15 @@ impl Keeper {
             is_outclaimed || !is_own && it.has_run(row.name.run)
         })
     }
+}
+
+/// This store is an image, and its clock may have been ahead. Its original may have committed these `runs` since.
+fn erase_aborts(mut runs: Range<Run>, edit: &mut Edit) -> Result<(), StoreError> {
+    while let Some(run) = edit.next_run(runs.start)?.filter(|it| runs.contains(it)) {
+        if Outcome::load(run, edit)?.is_some_and(|it| it.decision.is_none()) {
+            edit.erase(Record::Outcome(run));
+        }
+        runs.start = run + 1;
+    }
+    Ok(())
 }

@@ -20,6 +20,7 @@ pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod keeper;
 pub(crate) mod passed_over;
+mod proof;
 pub(crate) mod receipt;
 pub(crate) mod records;
 pub(crate) mod resend;

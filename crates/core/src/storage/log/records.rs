@@ -44,6 +44,8 @@ pub struct Logged {
     pub state: State,
     /// If the clock of its `since` was not proven: the earliest run that can truly have been the next.
     pub earliest: Option<Run>,
+    /// The season that the log was in as it took the input. Its runs do not show that at a stray rover.
+    pub season: Option<u32>,
 }
 
 /// How a client names an input.
@@ -436,6 +438,7 @@ mod tests {
                     due: run,
                     state: State::Held,
                     earliest: None,
+                    season: None,
                 };
                 edit.set(Record::Input(place), &input);
                 if let Some(hash) = input.key.hash() {

@@ -13,6 +13,12 @@ use crate::daemon::State;
 /// How long a radio may take to tell the time, before its clock is taken to stand.
 const RADIO_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A virtual clock passes a station by only after a longer silence than this, so a reading is fresh until then.
+const FRESH_READING: Duration = Duration::from_millis(50);
+
+/// A channel that takes longer to tell a virtual time is taken to be stopped, and its clock with it.
+const CHANNEL_PATIENCE: Duration = Duration::from_secs(2);
+
 /// No notification tells that the node has taken a reading.
 const READING_PAUSE: Duration = Duration::from_millis(2);
 
@@ -36,8 +42,16 @@ impl Handlers {
             .map_err(|_| Cause::NoTimeLock.because("the radio does not confirm the time"))
     }
 
-    /// The same, but only if by the computer's clock a later run is due. Inputs are many.
+    /// The same, but only if a later run may have started. Inputs are many.
     pub(super) async fn confirm_run_if_due(&self) -> Result<(), Failure> {
+        if self.shared.lock().clock_waits {
+            let (now, asked) = (Instant::now(), self.time_asked.get());
+            if asked.is_none_or(|it| now - it > FRESH_READING) {
+                drop(timeout(CHANNEL_PATIENCE, self.confirm_run()).await);
+                self.time_asked.set(Some(now));
+            }
+            return Ok(());
+        }
         let is_due = is_next_run_due(&self.shared.lock(), self.run_seen.get());
         match is_due {
             true => self.confirm_run().await,
@@ -73,5 +87,5 @@ fn is_next_run_due(state: &State, run_seen: Option<(Run, Instant)>) -> bool {
         Some((run, since)) if timed.map(|it| it.run) < Some(run) => Some(since.elapsed()),
         _ => timed.and_then(|it| Timestamp::now().duration_since(it.at).try_into().ok()),
     };
-    !state.clock_waits && age.is_none_or(|it| it >= period(state))
+    age.is_none_or(|it| it >= period(state))
 }

@@ -155,6 +155,10 @@ impl Handlers {
 
     fn track(&self, receipt: &Receipt, key: Option<&str>) -> Result<Tracked, Failure> {
         let tracked = self.read(|records| records.track(receipt.clone(), key))?;
+        let proof = self.read(|records| records.inquiry().proof(&tracked, &self.shared.store))?;
+        if !proof.is_empty() {
+            self.shared.update(|state| state.node.save_proof(proof));
+        }
         let is_waiting = matches!(tracked.fate, Fate::Waiting { .. });
         if is_waiting && self.shared.lock().node.must_doubt_date(&tracked.receipt) {
             (self.shared).update(|state| state.node.doubt_date(&tracked.receipt));

@@ -51,6 +51,8 @@ pub(super) struct Handlers {
     batteries: RefCell<Batteries>,
     /// The latest run to have started, and when that was first seen.
     run_seen: Cell<Option<(Run, Instant)>>,
+    /// When an input last had a virtual clock asked for the time.
+    time_asked: Cell<Option<Instant>>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
     saving: RefCell<HashMap<u64, oneshot::Sender<Answer>>>,
@@ -69,6 +71,7 @@ impl Handlers {
             room,
             server_alarms: RefCell::default(),
             run_seen: Cell::default(),
+            time_asked: Cell::default(),
             batteries: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),

@@ -1,0 +1,29 @@
+# An old image left inputs `unknown`
+
+Four seasons of 0.14.0 ended with `unknown` after an old image. Played again, three did: a seed does not fix the races.
+
+## An image that had gone back dropped what it took next
+
+**Seed 916100000.** The image was from before a longer period. It counted runs in its old calendar, heard of the epoch, and went back. It then acknowledged three inputs, restarted, and dropped them at its gap, though it had kept its log.
+
+**Cause.** At a gap, the log gave up an unproven date if *its own* clock had once been past that. But only the row's writer can have had the input early, and the row says whether it may have.
+
+**Fix.** Only an early row makes the log give up such a date. The test is `an_image_that_has_gone_back_keeps_what_it_has_taken_since_its_return`. Our first version of it passed without the fix, since a commit proves the dates of the start that gave them. It takes a restart.
+
+Going back gave up such dates too, so an input that the image took *before* it heard of the epoch was dropped as well. It now keeps its date, brought back to the true time.
+
+## One client heard `counted`, and another `unknown`
+
+**Seed 916100021.** The input was taken during a recovery and counted, and then an image was put back. One client had asked in between, so its receipt named the row's term. The other resumed from the first receipt, which had only a salt, two changes old. Both answers were true.
+
+| Option | Verdict |
+|---|---|
+| Follow a salt through more changes | Each step adds a chance of 1 in 65,536 that a lost input is called `counted`. And skipping a salt is how a start shows that it has dropped an input |
+| Append the input to the log as counted | A receipt has only a digest of its field and amount |
+| **Save what a receipt has proven, by the input's number and key** | Chosen. A bare repeat of that key then counts once too |
+
+So once any client has heard `counted`, all do, unless the store is lost again. One that asks first can still hear `unknown`. The test is `what_one_client_s_receipt_has_proven_is_told_to_a_client_with_an_older_one`.
+
+## A restored gateway
+
+**Seed 916100015.** A gateway's state was put back while its rover recovered from an image. It could then date the queued input only by its backup, which lay within the watermark. The rover's answer was right.
