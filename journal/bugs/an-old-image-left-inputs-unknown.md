@@ -8,9 +8,9 @@ Four seasons of 0.14.0 ended with `unknown` after an old image. Played again, th
 
 **Cause.** At a gap, the log gave up an unproven date if *its own* clock had once been past that. But only the row's writer can have had the input early, and the row says whether it may have.
 
-**Fix.** Only an early row makes the log give up such a date. The test is `an_image_that_has_gone_back_keeps_what_it_has_taken_since_its_return`. Our first version of it passed without the fix, since a commit proves the dates of the start that gave them. It takes a restart.
+**Fix.** Only an early row makes the log give up such a date. The test is `an_image_that_has_gone_back_keeps_what_it_takes_from_then_on`. Our first version of it passed without the fix, since a commit proves the dates of the start that gave them. It takes a restart.
 
-Going back gave up such dates too, so an input that the image took *before* it heard of the epoch was dropped as well. It now keeps its date, brought back to the true time.
+Going back gave up such dates too, so an input that the image took *before* it heard of the epoch is still dropped, and listed. We tried to keep its date, brought back to the true time. Every ledger test passed, but seed 1409 of `search --machines --stations 4 --runs 16` then counted an input that had been called `lost`. That change is the commit before the one that took it out again.
 
 ## One client heard `counted`, and another `unknown`
 

@@ -419,14 +419,9 @@ impl Log {
             if let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
                 input.due = input.due.min(next_run.max(count(self.row.run)));
                 input.given.run = input.given.run.min(next_run);
-                // A row that has an input before an unproven date is early, so that date still holds beside any other.
-                input.since.run = match &mut input.earliest {
-                    Some(run) => {
-                        *run = earliest.run.min(*run);
-                        input.since.run.min(next_run)
-                    }
-                    None => input.since.run.min(earliest.run),
-                };
+                input.since.run = earliest
+                    .run
+                    .min(input.earliest.take().unwrap_or(input.since.run));
                 input.since.epoch = input.since.epoch.min(earliest.epoch);
                 edit.set(Record::Input(place), &input);
             }
