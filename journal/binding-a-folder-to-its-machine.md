@@ -19,7 +19,7 @@ A review saw what that assumes: a station knows only its disk and its air. Two s
 
 No one source will do. Only root can read a PC's `product_uuid`, and the shipped unit is not root. Docker hides the device tree, and gives a container a made-up address. Some makers give every board the same UUID.
 
-So the folder notes each kind that it can read, and any kind that differs refuses the start. Disks count only where nothing else can be compared, so a new card in the same rover needs no step. USB devices and locally administered addresses are left out, since they move, or repeat.
+So the folder notes each kind that it can read, and any kind that differs refuses the start. Disks count only where nothing else can be compared, so a new card in the same rover needs no step. USB devices and locally administered addresses are left out, since they move, or repeat. So is a virtual disk's `serial`: an independent test by a model showed the test machine bound to the label `overlayblk`.
 These paths are tested on a mock of sysfs only: the test machine has no device tree and no DMI.
 
 ## A machine with no serial
@@ -36,6 +36,8 @@ If many such rovers boot at once, the next run needs every rover. `QUIET_MESH_SE
 ## The move
 
 `quiet-mesh bind` is a command, and not an option of `station`, since an option would stay in the unit and on the next image. It changes the folder's `home`, so the rover is a copy until it has caught up: nothing shows whether the card was moved or an old image written.
+
+It first did nothing where the machine looked the same. That test ran it in a shell that lacked the unit's serial, and on a folder of 0.14.0, and it was wrong in both. It is now always a move. The test also showed that a binding which met a full disk was never tried again.
 
 ## What stays
 

@@ -18,15 +18,15 @@ Receipts, dates, notes and the watermark take about 8,000 lines, and each round 
 ## What follows from it
 
 - **Its fate is a comparison.** A total is counted once the row has that much. So it has a request of its own, with no receipt. Under `POST /v1/inputs` it would have inherited `lost` and `unknown`.
-- **No gap drops it.** Replaced hardware that returns keeps its total, where it must drop and list an addition.
+- **A gap drops it as it drops an addition.** We first kept it, since it cannot count twice. An independent test by a model then put back an image that held a wrong total, and undid a counted correction. Only its writer may repeat a total. Unlike an addition's, that repeat is always taken, and ends the alarm.
 - **The season defaults to 0, and never to the station's.** Otherwise a message from last season would count again in this one.
 - **A total of a closed season is always refused,** even one that the season counted. We first meant to answer `counted` there. A writer that resets its count and forgets `season` would then hear `counted` for days while nothing was.
 - **Nothing is carried into the next season.** An uncounted addition is carried. For a total, the carried rest would swallow the writer's first new totals. The station lists the greatest such total, and the refusal says what the season counted.
-- **While a season's last run is under way, a greater total gets `busy`.** The epoch may yet be cancelled, and a writer that had moved on to the next season would wait for good.
+- **From a season's last run until the next one's first commit, a greater total gets `busy`.** The epoch may yet be cancelled. And our first version refused as soon as it began, when it could not yet say what the season had counted, so a steady writer lost its last samples.
 
 ## What it costs
 
-A total cannot lower a tally. A correction does, and a late repeat of the wrong total undoes that. Each sending is one record, as an addition is. Nothing on the air changes.
+A total cannot lower a tally. A correction does, and a late repeat of the wrong total undoes that. A total includes any additions, so a writer that changes over must start from the tally: the station cannot tell whether it has. Each sending is one record, as an addition is. Nothing on the air changes.
 
 ## Tests
 

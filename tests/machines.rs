@@ -44,8 +44,7 @@ fn an_image_on_another_machine_votes_only_once_it_is_bound_there_and_has_caught_
     drop(processes.remove(3));
     drop(processes.remove(0));
 
-    // The control: on its own machine it makes up the quorum, and `bind` changes nothing.
-    assert_eq!(run(dir, bind).0, Some(0));
+    // The control: on its own machine it makes up the quorum.
     let original = Process::station_as(on_machine(), dir, 0);
     assert_eq!(play_through(dir, 1)["status"], "committed");
     drop(original);
@@ -56,7 +55,8 @@ fn an_image_on_another_machine_votes_only_once_it_is_bound_there_and_has_caught_
         code == Some(2) && message.contains("quiet-mesh bind"),
         "{message}"
     );
-    assert_eq!(run(dir, bind).0, Some(0));
+    // An operator's shell need not have the station's variable.
+    common::printed(dir, bind);
     let moved = Process::station_as(on_machine(), dir, 0);
     assert_eq!(play_through(dir, 2)["abort"]["reason"], "too-few-disks");
     let _fourth = Process::station(dir, 3);
@@ -88,4 +88,20 @@ fn after_a_boot_a_machine_with_no_serial_votes_only_once_it_has_caught_up() {
     play_through(dir, 3);
     drop(fourth);
     assert_eq!(play_through(dir, 4)["status"], "committed");
+}
+
+#[test]
+fn a_folder_that_could_not_be_bound_at_its_start_is_bound_before_its_next_vote() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet_as(test_build, dir, "");
+    drop(processes.remove(0));
+    let (file, draft) = ("identity/machine", "identity/machine.new");
+    let [file, draft] = [file, draft].map(|it| dir.join("fleet/station-0").join(it));
+    std::fs::remove_file(&file).unwrap();
+    std::fs::create_dir(&draft).unwrap();
+    let _station = Process::station(dir, 0);
+    assert!(!file.exists());
+    std::fs::remove_dir(&draft).unwrap();
+    play_through(dir, 0);
+    assert!(file.exists());
 }

@@ -27,3 +27,8 @@ So once any client has heard `counted`, all do, unless the store is lost again. 
 ## A restored gateway
 
 **Seed 916100015.** A gateway's state was put back while its rover recovered from an image. It could then date the queued input only by its backup, which lay within the watermark. The rover's answer was right.
+
+## A spare's date hid a counted sending
+
+Checking those fixes, seed 2268 of the same search failed, and it fails on 0.14.0 too. A correction was counted in epoch 3, and its client then tried a spare, which dated it to an earlier run of epoch 4. The client kept the date with the earlier run. No row of epoch 3 covers that, so after a lost log the answer was `lost`.
+A client now keeps the earlier run and the earlier epoch. The test is `a_spare_s_date_does_not_hide_a_sending_in_an_earlier_epoch`.

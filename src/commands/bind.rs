@@ -20,14 +20,11 @@ pub struct Bind {
 
 impl Bind {
     pub fn run(self) -> Result<ExitCode> {
-        let has_moved = bind_to_this_machine(&Folder::new(&self.folder))?;
-        let folder = self.folder.display();
-        print(match has_moved {
-            true => format!(
-                "{folder} is now bound to this machine. Never start it on the earlier one again"
-            ),
-            false => format!("{folder} is bound to this machine"),
-        })?;
+        bind_to_this_machine(&Folder::new(&self.folder))?;
+        print(format!(
+            "{} is now bound to this machine. Start it before the next boot, and never on an earlier machine",
+            self.folder.display()
+        ))?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -135,13 +135,11 @@ impl Delivery {
         if submission.replaces.is_none() {
             submission.take_date(first.date.as_ref(), is_first);
         }
-        if submission
-            .unanswered
-            .is_none_or(|it| it >= first.unanswered)
-        {
-            submission.unanswered = Some(first.unanswered);
-            submission.epoch = Some(first.epoch).filter(|&it| it > 0);
-        }
+        // One sending can have the earlier run, and the other the earlier epoch.
+        let own_epoch = submission.unanswered.map(|_| submission.epoch.unwrap_or(0));
+        let epoch = own_epoch.map_or(first.epoch, |it| it.min(first.epoch));
+        let run = (submission.unanswered).map_or(first.unanswered, |it| it.min(first.unanswered));
+        (submission.unanswered, submission.epoch) = (Some(run), Some(epoch).filter(|&it| it > 0));
         submission.keep_date(first.date.as_ref());
         self.may_be_replaced = true;
     }
@@ -366,6 +364,21 @@ mod tests {
         let sent = delivery.submission();
         let first_run = sent.receipt.as_ref().map(|it| it.first_run);
         assert_eq!((sent.replaces, first_run), (Some(14), Some(7)));
+    }
+
+    #[test]
+    fn a_spare_s_date_does_not_hide_a_sending_in_an_earlier_epoch() {
+        let resend = |epoch, run| Resend {
+            unanswered: run,
+            epoch,
+            date: Some(Receipt::sent(Stamp { epoch, run })),
+        };
+        let mut delivery = Delivery::new(Submission::subtract(5));
+        delivery.may_have_been_sent(&resend(3, 6));
+        delivery.may_have_been_sent(&resend(4, 2));
+        let (sent, since) = (delivery.submission(), Stamp { epoch: 3, run: 2 });
+        assert_eq!((sent.epoch, sent.unanswered), (Some(3), Some(2)));
+        assert_eq!(delivery.resume_with().unwrap().since(), since);
     }
 
     #[test]

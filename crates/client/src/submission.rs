@@ -108,7 +108,17 @@ impl Submission {
         let is_earlier =
             |new: &Receipt| self.date.iter().all(|it| new.since().run < it.since().run);
         if let Some(date) = date.filter(|it| self.has_place() && is_earlier(it)) {
-            (self.date, self.first_date) = (Some(date.clone().into()), false);
+            // A spare dates by an earlier run and a later epoch than the hardware that may have counted it.
+            let (mut date, mut since) = (date.clone(), date.since());
+            if let Some(own) = self
+                .date
+                .as_ref()
+                .filter(|it| it.since().epoch < since.epoch)
+            {
+                since.epoch = own.since().epoch;
+                date.set_since(since, date.leap());
+            }
+            (self.date, self.first_date) = (Some(date.into()), false);
         }
     }
 }

@@ -57,9 +57,8 @@ impl Binding {
         })
     }
 
-    /// Notes this start on `machine`, by a station with a snapshot of so many `runs`. Returns whether it may be
-    /// an image on a second machine that has yet to catch up.
-    pub fn note_start(&self, folder: &Folder, machine: Machine, runs: Run) -> bool {
+    /// As a start on `machine` leaves it, by a station with a snapshot of so many `runs`.
+    pub fn after_start(self, folder: &Folder, machine: Machine, runs: Run) -> Self {
         let doubted_at = match machine.likeness(&self.machine) {
             Likeness::Unproven => {
                 log::warn!(
@@ -70,17 +69,17 @@ impl Binding {
             }
             _ => self.doubted_at.filter(|&it| runs <= it),
         };
-        let binding = Binding {
-            machine: machine.merged_with(&self.machine),
-            move_id: self.move_id,
+        Binding {
+            machine,
             doubted_at,
             last_place: place_of(folder),
-        };
-        // A station starts on a failing disk too. Its next start then comes to the same verdict.
-        if Self::load(folder).ok().flatten().as_ref() != Some(&binding) {
-            drop(binding.save(folder));
+            ..self
         }
-        doubted_at.is_some()
+    }
+
+    /// Whether the station may be an image on a second machine, and has yet to catch up.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubted_at.is_some()
     }
 
     pub fn load(folder: &Folder) -> io::Result<Option<Self>> {
@@ -90,7 +89,10 @@ impl Binding {
         }
     }
 
-    fn save(&self, folder: &Folder) -> io::Result<()> {
+    pub fn save(&self, folder: &Folder) -> io::Result<()> {
+        if Self::load(folder).is_ok_and(|it| it.as_ref() == Some(self)) {
+            return Ok(());
+        }
         replace_file(&file(folder), &serde_json::to_vec_pretty(self)?)
     }
 }
@@ -105,24 +107,16 @@ fn file(folder: &Folder) -> PathBuf {
 }
 
 /// Binds the stopped station in `folder` to this machine. The caller vouches that it will run on no other.
-/// Returns whether that is a move, after which a rover takes its folder for a copy until it has caught up.
-pub fn bind_to_this_machine(folder: &Folder) -> Result<bool> {
+/// It is always taken for a move, since this process may see other serials than the station's.
+pub fn bind_to_this_machine(folder: &Folder) -> Result<()> {
     folder.check()?;
-    let (_lock, machine) = (folder.lock()?, Machine::this()?);
-    let kept = Binding::check(folder, &machine).ok();
-    let kept = kept.filter(|it| machine.likeness(&it.machine) == Likeness::Same);
-    let is_move = kept.is_none();
-    let binding = match kept {
-        Some(binding) => binding,
-        None => Binding {
-            machine,
-            move_id: getrandom::u64().context("the system gives no randomness")?,
-            ..Binding::default()
-        },
+    let _lock = folder.lock()?;
+    let binding = Binding {
+        machine: Machine::this()?,
+        move_id: getrandom::u64().context("the system gives no randomness")?,
+        ..Binding::default()
     };
-    let written = binding.save(folder);
-    written.with_context(|| format!("cannot write {}", file(folder).display()))?;
-    Ok(is_move)
+    (binding.save(folder)).with_context(|| format!("cannot write {}", file(folder).display()))
 }
 
 #[test]
@@ -144,7 +138,9 @@ fn a_machine_with_no_serial_is_in_doubt_from_each_boot_until_its_snapshot_is_new
     let doubts = starts.map(|(boot, runs)| {
         let machine = machine(&[(BOOT, boot)]);
         let binding = Binding::check(&folder, &machine).unwrap();
-        binding.note_start(&folder, machine, runs)
+        let binding = binding.after_start(&folder, machine, runs);
+        binding.save(&folder).unwrap();
+        binding.is_in_doubt()
     });
     assert_eq!(doubts, [false, false, true, true, true, false, false]);
 }

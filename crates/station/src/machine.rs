@@ -17,8 +17,13 @@ const BOARD_SERIALS: [(&str, &str); 3] = [
     ("dmi", "sys/class/dmi/id/product_uuid"),
 ];
 
-/// Where it shows those of a disk, by the disk's kind.
-const DISK_SERIALS: [&str; 4] = ["device/cid", "device/serial", "device/wwid", "serial"];
+/// Where it shows those of a disk, and how one begins that is unique in the world. A virtual disk's plain
+/// `serial` is a label, which many machines share.
+const DISK_SERIALS: [(&str, &str); 3] = [
+    ("device/cid", ""),
+    ("device/wwid", "naa."),
+    ("wwid", "eui."),
+];
 
 /// The kind of serial that counts only if two machines show no other of the same kind, since disks are changed.
 const DISK: &str = "disk";
@@ -68,9 +73,13 @@ impl Machine {
             );
         }
         for disk in built_in(&root.join("sys/block")) {
+            let is_unique = |(name, start): &&(&str, &str)| {
+                fs::read_to_string(disk.join(name)).is_ok_and(|it| it.starts_with(start))
+            };
+            let found = DISK_SERIALS.iter().find(is_unique);
             machine.add(
                 DISK,
-                DISK_SERIALS.iter().find_map(|it| serial_in(&disk.join(it))),
+                found.and_then(|(name, _)| serial_in(&disk.join(name))),
             );
         }
         if let Some(file) = given {
@@ -107,14 +116,6 @@ impl Machine {
             None if earlier.serials.is_empty() => Likeness::Unproven,
             None => Likeness::Other,
         }
-    }
-
-    /// With the kinds of serial that only an `earlier` process on it could read.
-    pub fn merged_with(mut self, earlier: &Machine) -> Machine {
-        for (kind, serials) in &earlier.serials {
-            self.serials.entry(kind.clone()).or_insert(serials.clone());
-        }
-        self
     }
 }
 
@@ -163,6 +164,7 @@ pub(crate) mod tests {
     const BOARD: &str = BOARD_SERIALS[0].1;
     const DMI: &str = BOARD_SERIALS[2].1;
     const ADDRESS: &str = "sys/class/net/eth0/address";
+    const LABEL: &str = "sys/block/sda/device/wwid";
     const CARD: &str = "sys/block/mmcblk0/device/cid";
 
     /// A machine with one interface, and these `files`.
@@ -185,7 +187,7 @@ pub(crate) mod tests {
         let (one, other) = ("b8:27:eb:00:00:01\n", "b8:27:eb:00:00:02\n");
         let (zeros, local) = ("0000000000000000\0", "02:fc:00:00:00:01\n");
         type Files<'a> = &'a [(&'a str, &'a str)];
-        let cases: [(Files, Files, Likeness); 14] = [
+        let cases: [(Files, Files, Likeness); 15] = [
             (&[(BOARD, "a1")], &[(BOARD, "a1")], Same),
             (&[(BOARD, "a1")], &[(BOARD, "b2")], Other),
             (&[(BOARD, "a1")], &[], Other),
@@ -211,6 +213,11 @@ pub(crate) mod tests {
             (&[(BOOT, "01")], &[(BOOT, "02"), (BOARD, "a1")], Unproven),
             (&[(BOARD, zeros)], &[(BOARD, zeros)], Unproven),
             (&[(DMI, PLACEHOLDER)], &[(DMI, PLACEHOLDER)], Unproven),
+            (
+                &[(LABEL, "t10.QM00001")],
+                &[(LABEL, "t10.QM00001")],
+                Unproven,
+            ),
             (&[(ADDRESS, local)], &[(ADDRESS, local)], Unproven),
         ];
         for (earlier, later, likeness) in cases {

@@ -134,7 +134,6 @@ impl Dropped {
             (true, ..) => Step::Dismissed,
             (_, false, _) => Step::Listed,
             (.., true) => Step::Resent,
-            _ if input.total.is_some() => Step::Resent,
             _ => match StoppedLog::was_counted_by_any(&input.receipt, logs)? {
                 Some(true) => Step::CountedElsewhere,
                 Some(false) => Step::Resent,

@@ -17,11 +17,11 @@ impl Fleet {
     }
 }
 
-fn closed(counted: Option<u32>) -> Result<TotalReport, Refusal> {
+fn closed(counted: u32) -> Result<TotalReport, Refusal> {
     Err(Refusal::TotalOfClosedSeason {
         season: 0,
         open_season: 1,
-        counted,
+        counted: Some(counted),
     })
 }
 
@@ -41,14 +41,19 @@ fn a_total_counts_once_however_often_and_late_it_comes() {
 }
 
 #[test]
-fn replaced_hardware_that_returns_keeps_the_total_that_it_took() {
+fn replaced_hardware_that_returns_lists_a_greater_total_until_that_comes_again() {
     let total = |total| Input::new("tally", Change::Total { season: 0, total });
-    for (at_replacement, sum) in [(120, 150), (170, 170)] {
+    for (at_replacement, listed) in [(120, vec![total(150).change]), (170, vec![])] {
         let (mut fleet, _, original) = Fleet::replaced_after(&total(150));
         fleet.offer(total(at_replacement)).unwrap();
         fleet.play(1);
         fleet.take_back(&original);
-        assert_eq!((fleet.play(3), fleet.dropped()), (sum, vec![]));
+        assert_eq!(
+            (fleet.play(3), fleet.dropped()),
+            (at_replacement.into(), listed)
+        );
+        fleet.offer(total(180)).unwrap();
+        assert_eq!((fleet.play(1), fleet.dropped()), (180, vec![]));
     }
 }
 
@@ -61,13 +66,13 @@ fn a_total_that_its_season_missed_is_listed_and_the_next_season_has_none_of_it()
     }
     fleet.play(1);
     fleet.new_season();
-    assert_eq!(fleet.send_total(0, 160), closed(None));
+    assert_eq!(fleet.send_total(0, 160), Err(Refusal::AwaitsSeason(1)));
     assert_eq!(fleet.send_total(2, 1), Err(Refusal::AwaitsSeason(1)));
     assert_eq!(fleet.send_total(1, 7).unwrap().counted, 0);
     fleet.cut_off(false);
     assert_eq!(fleet.play(3), 7);
-    assert_eq!(fleet.report_total(0, 150), closed(Some(100)));
-    assert_eq!(fleet.send_total(0, 50), closed(Some(100)));
+    assert_eq!(fleet.report_total(0, 150), closed(100));
+    assert_eq!(fleet.send_total(0, 50), closed(100));
     let (season, total) = (0, 150);
     assert_eq!(fleet.dropped(), [Change::Total { season, total }]);
 }
@@ -82,14 +87,18 @@ fn a_repeat_that_its_season_had_counted_is_not_listed() {
 }
 
 #[test]
-fn a_correction_lowers_a_total_for_good() {
-    let mut fleet = Fleet::new();
-    fleet.send_total(0, 4100).unwrap();
-    fleet.add(-3960);
-    let image = fleet.0[X].store.clone();
-    assert_eq!(fleet.play(1), 140);
-    fleet.put_back(X, &image, Lost);
-    assert_eq!(fleet.play(3), 140);
+fn no_image_that_holds_a_total_undoes_its_correction() {
+    for (restarts, image_of) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut fleet = Fleet::new();
+        fleet.send_total(0, 4100).unwrap();
+        let mut images = vec![fleet.0[X].store.clone()];
+        fleet.add(-3960);
+        images.push(fleet.0[X].store.clone());
+        restarts.then(|| fleet.restart(X));
+        assert_eq!(fleet.play(2), 140);
+        fleet.put_back(X, &images[image_of], Lost);
+        assert_eq!(fleet.play(3), 140);
+    }
 }
 
 /// The writer's old messages come again at any time. No run may count more than it has sent in that

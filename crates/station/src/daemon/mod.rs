@@ -69,6 +69,7 @@ pub struct Daemon {
     disk: Disk,
     server: Server,
     never_times_out: bool,
+    unsaved_binding: Option<Binding>,
     _lock: Lock,
 }
 
@@ -111,9 +112,12 @@ impl Daemon {
         if binding.is_copy(folder) {
             node.doubt_open_orders();
         }
-        if binding.note_start(folder, machine, node.snapshot_runs()) {
+        let binding = binding.after_start(folder, machine, node.snapshot_runs());
+        if binding.is_in_doubt() {
             node.leave_quorums();
         }
+        // A station starts on a failing disk too.
+        let unsaved_binding = binding.save(folder).is_err().then_some(binding);
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
         let is_new =
@@ -189,6 +193,7 @@ impl Daemon {
             driver: Box::new(driver),
             air_poll,
             never_times_out: false,
+            unsaved_binding,
             _lock: lock,
         })
     }
@@ -241,7 +246,8 @@ impl Daemon {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
             let disk = shared.spawn(scope, "disk", || self.disk.serve(shared))?;
-            let saves = shared.spawn(scope, "saves", || saver::serve(folder, shared))?;
+            let binding = self.unsaved_binding.take();
+            let saves = shared.spawn(scope, "saves", || saver::serve(folder, shared, binding))?;
             self.server.serve();
             drop(stop_on_leaving);
             let quiet = [protocol, saves, epoch].map(|it| it.join().map(Ok));

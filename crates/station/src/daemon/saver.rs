@@ -9,6 +9,7 @@ use quiet_mesh_core::{Record, Run, Stall};
 use super::saves::Save;
 use super::{Shared, State};
 use crate::Folder;
+use crate::binding::Binding;
 use crate::fleet::unsaved;
 use crate::store::{Fault, Notes, RunNote};
 
@@ -52,9 +53,10 @@ impl State {
     }
 }
 
-/// The body of the thread.
-pub(super) fn serve(folder: &Folder, shared: &Shared) {
+/// The body of the thread. It tries to save any `binding` ahead of each write, and so of each vote.
+pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Binding>) {
     while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
+        binding.take_if(|it| it.save(folder).is_ok());
         let Save::Write(save, mut notes) = save else {
             let error = shared.store.prepare().err();
             shared.update(|state| state.saved(error.map(|it| it.to_string())));

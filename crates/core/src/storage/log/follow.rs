@@ -46,8 +46,8 @@ enum Verdict {
     Dropped {
         is_void: bool,
     },
-    /// A total that no season is left to count.
-    OutOfSeason,
+    /// Of these, only the greatest is listed.
+    DroppedTotal,
 }
 
 impl Sight {
@@ -239,8 +239,7 @@ impl Log {
         }
     }
 
-    /// The same for a total of `season`. No gap drops one, since it cannot count twice. A log that
-    /// `is_new_to_season` has entered none of that season's.
+    /// The same for a total of `season`. A log that `is_new_to_season` has entered none of that season's.
     fn judge_total(
         &self,
         season: u32,
@@ -248,12 +247,17 @@ impl Log {
         gap: Option<Gap>,
         input: (u64, &Logged),
     ) -> Verdict {
-        let is_passed = matches!(self.judge(gap, input), Verdict::Counted);
-        match (season.cmp(&self.season), is_passed) {
-            (Ordering::Less, true) => Verdict::Counted,
-            (Ordering::Equal, true) if !is_new_to_season => Verdict::Counted,
+        match (season.cmp(&self.season), self.judge(gap, input)) {
+            (Ordering::Less, Verdict::Counted) => Verdict::Counted,
+            (Ordering::Equal, Verdict::Counted)
+                if !is_new_to_season || gap.is_some_and(|it| self.was_owners(it, input)) =>
+            {
+                Verdict::Counted
+            }
+            // The row may have had it, and a correction since.
+            (Ordering::Equal, Verdict::Dropped { .. }) => Verdict::DroppedTotal,
             // The second was taken in an epoch that the station has left again.
-            (Ordering::Less, false) | (Ordering::Greater, true) => Verdict::OutOfSeason,
+            (Ordering::Less, _) | (Ordering::Greater, Verdict::Counted) => Verdict::DroppedTotal,
             _ => Verdict::Kept,
         }
     }
@@ -281,7 +285,7 @@ impl Log {
         edit: &mut Edit,
     ) -> Result<bool, StoreError> {
         (self.last_due, self.last_total_season) = (0, 0);
-        let mut out_of_season = Vec::new();
+        let mut totals_to_drop = Vec::new();
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
         // A correction may bring a total back within its field, so only those that entries will have must fit.
         let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
@@ -301,8 +305,8 @@ impl Log {
                 _ => self.judge(gap, (place, &input)),
             };
             match (&verdict, input.change) {
-                (Verdict::OutOfSeason, _) => {
-                    out_of_season.push((place, input));
+                (Verdict::DroppedTotal, _) => {
+                    totals_to_drop.push((place, input));
                     continue;
                 }
                 (Verdict::Kept, Change::Total { season, .. }) => {
@@ -353,7 +357,7 @@ impl Log {
             edit.set(Record::Input(place), &input);
         }
         dropped.into_iter().for_each(|place| self.list(place, run));
-        followed.dropped += self.drop_totals(out_of_season, run, edit);
+        followed.dropped += self.drop_totals(totals_to_drop, run, edit);
         if self.last_due <= run + 1 {
             earlier_totals = totals;
         }

@@ -244,7 +244,9 @@ pub enum Refusal {
         counted: Option<u32>,
     },
     /// A total came before its season, or between two.
-    #[error("the station is in season {0}, and no run of that can count this total")]
+    #[error(
+        "the station is in season {0}, and must commit a run before it can take or refuse this total"
+    )]
     AwaitsSeason(u32),
     /// The receipt was given for another key, field or amount.
     #[error("`receipt` is that of a different input")]

@@ -165,6 +165,12 @@ impl Keeper {
         let (len, mut answers) = (self.log.len, Vec::new());
         let is_full = |log: &Log| crate::basics::IS_SMALL && log.len - log.kept_from >= MOST_INPUTS;
         for (ticket, screened) in requests {
+            let total = match screened.input.change {
+                Change::Total { season, total } => {
+                    Some((screened.input.field.clone(), (season, total)))
+                }
+                _ => None,
+            };
             let known = match (screened.dropped, &screened.input.key) {
                 (Some(place), _) => (self.log.get(place, edit)?)
                     .filter(Logged::is_listed)
@@ -184,6 +190,9 @@ impl Keeper {
             };
             if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
                 self.log.settle(place, edit)?;
+            }
+            if let Some((field, total)) = total.filter(|_| answer.is_ok()) {
+                self.log.settle_totals(&field, total, edit)?;
             }
             answers.push((ticket, answer));
         }
@@ -388,9 +397,10 @@ impl Keeper {
             Err(Refusal::UnprovenField)
         } else if total > log.fields[field].stored_max() {
             Err(overflow(&log.fields[field]))
-        } else if season < open_season {
-            Err(log.refuse_total(season, open_season, field))
-        } else if season > open_season || has_come(screened.new_season_from) && !is_held {
+        } else if season < log.season {
+            Err(log.refuse_total(season, field))
+        // Only a new season's first commit tells what the old one has counted.
+        } else if season != open_season || has_come(screened.new_season_from) && !is_held {
             Err(Refusal::AwaitsSeason(open_season))
         } else {
             Ok(())

@@ -162,6 +162,8 @@ pub struct Log {
     pub closed: Option<ClosedSeason>,
     /// No pending total is of a later season than this.
     pub last_total_season: u32,
+    /// The places of the dropped totals that it may still list.
+    pub listed_totals: Vec<u64>,
 }
 
 /// How one start signs its entries.

@@ -11,7 +11,7 @@ use super::input::{Change, Refusal};
 use super::records::{Logged, State};
 use crate::algorithms::{Values, by_field};
 use crate::storage::store::Edit;
-use crate::{Record, Run};
+use crate::{Record, Run, StoreError};
 
 /// What the runs of a season that is over have counted of one rover.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct ClosedSeason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum TotalFate {
-    /// The station knows of none that has. One disk may hold the only copy.
+    /// The station knows of none that has. Its disk may be lost, so send the total again.
     Waiting,
     /// One has counted that much, or more.
     Counted,
@@ -55,11 +55,11 @@ impl Log {
         Some((closed.run, closed.values[field]))
     }
 
-    /// The answer to a total of `season`, which is over since the fleet is in `open_season`.
-    pub(super) fn refuse_total(&self, season: u32, open_season: u32, field: usize) -> Refusal {
+    /// The answer to a total of an earlier `season` than its own.
+    pub(super) fn refuse_total(&self, season: u32, field: usize) -> Refusal {
         Refusal::TotalOfClosedSeason {
             season,
-            open_season,
+            open_season: self.season,
             counted: self.closed_tally(season, field).map(|(_, tally)| tally),
         }
     }
@@ -76,7 +76,7 @@ impl Log {
             Ordering::Equal => (self.totals[field], (self.row.run, self.base[field])),
             Ordering::Less => match self.closed_tally(season, field) {
                 Some((run, counted)) if counted >= total => (counted, (run, counted)),
-                _ => return Err(self.refuse_total(season, self.season, field)),
+                _ => return Err(self.refuse_total(season, field)),
             },
         };
         let run = run.filter(|&it| it < open_run && counted > 0);
@@ -93,8 +93,8 @@ impl Log {
         })
     }
 
-    /// Drops the `totals`, each at its place, that the commit of `run` has left with no season to count them.
-    /// Returns how many it lists: the greatest of each tally, unless its season counted that much.
+    /// Drops the `totals`, each at its place, that the commit of `run` keeps the log from entering.
+    /// Returns how many it lists: the greatest of each tally, unless its season has counted that much.
     pub(super) fn drop_totals(
         &mut self,
         mut totals: Vec<(u64, Logged)>,
@@ -110,10 +110,11 @@ impl Log {
         for (place, mut input) in totals {
             let (mut is_void, mut is_settled) = (false, true);
             if let Some((field, season, total)) = parts(&input) {
-                let counted = self.closed_tally(season, field).map(|(_, tally)| tally);
+                let closed = self.closed_tally(season, field).map(|(_, tally)| tally);
+                let counted = closed.or((season == self.season).then_some(self.base[field]));
                 let is_greatest = previous.replace((field, season)) != Some((field, season));
                 is_settled = !is_greatest || counted.unwrap_or(0) >= total;
-                is_void = !is_settled && counted.is_some();
+                is_void = !is_settled && closed.is_some();
             }
             input.state = State::Dropped {
                 run,
@@ -124,6 +125,31 @@ impl Log {
             listed.extend((!is_settled).then_some(place));
         }
         listed.iter().for_each(|&place| self.list(place, run));
+        self.listed_totals.extend(&listed);
         listed.len() as u64
+    }
+
+    /// Stops listing each dropped total that is no greater than this `total` of `season`, which `field` has taken.
+    pub(super) fn settle_totals(
+        &mut self,
+        field: &str,
+        (season, total): (u32, u32),
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        for place in core::mem::take(&mut self.listed_totals) {
+            let Some(listed) = self.get(place, edit)?.filter(Logged::is_listed) else {
+                continue;
+            };
+            match listed.change {
+                Change::Total {
+                    season: own,
+                    total: less,
+                } if listed.field == field && own == season && less <= total => {
+                    self.settle(place, edit)?
+                }
+                _ => self.listed_totals.push(place),
+            }
+        }
+        Ok(())
     }
 }

@@ -18,14 +18,20 @@ impl Handlers {
         let (ticket, input) = (self.new_ticket()?, Input::from(&total));
         self.check_store()?;
         let screened = self.read(|records| records.screen(input.clone()))?;
-        self.offer(ticket, screened).await?;
+        self.offer(ticket, screened).await.map_err(|mut failure| {
+            if failure.problem.error == Cause::NotSaved.to_string() {
+                failure.problem.message += ". A total needs no key";
+            }
+            failure
+        })?;
         let look = || {
             let inquiry = Records::of(&self.shared).inquiry();
             Ok(inquiry.total(&input.field, total.season, total.total)?)
         };
-        let is_counted = |it: &TotalReport| it.fate == TotalFate::Counted;
+        // A gap may drop it, and its writer must then send it again.
+        let has_news = |it: &TotalReport| it.fate == TotalFate::Counted || it.tally < total.total;
         Ok(Response::json(
-            &self.watch_fate(wait, look, is_counted).await?,
+            &self.watch_fate(wait, look, has_news).await?,
         ))
     }
 
