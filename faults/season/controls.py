@@ -296,8 +296,7 @@ class Forger:
                 self.adding(it | {"type": "unchanged", "errors": ""}),
             )
         for it in self.one("changed", lambda it: it["change"] in began):
-            since = it.get("since", it["at"])
-            if not was_hindered(record, it["via"], since, it["first_run"]):
+            if not was_hindered(record, it["via"], it["since"], it["first_run"]):
                 early = max(run for run in record.epochs if run < it["first_run"])
                 yield "a change that is put off", "in-force", self.replacing(it, first_run=early)
             if began[it["change"]] not in record.season_starts and it["kind"] != "season":

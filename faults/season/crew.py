@@ -16,7 +16,7 @@ from .site import LONGEST_WAIT_S, Machine, Site
 FLEET = Path("operator/fleet")
 BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
 # These need the fleet to themselves.
-ALONE = ("distant", "by-hand", "old-copy", "algorithm", "rest")
+ALONE = ("distant", "by-hand", "old-copy", "algorithm")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
@@ -54,6 +54,8 @@ class Crew:
         self.open: list[Errand] = []
         # No change is made until this epoch has begun, since `FLEET` could not wait for it.
         self.held_for = 0
+        # The change that is to be made once the fleet has no other.
+        self.due: str | None = None
         # The latest folder with the operator key, and the latest with the scenario.
         self.with_key = self.with_scenario = FLEET
 
@@ -62,19 +64,27 @@ class Crew:
         draw = self.site.draw("crew")
         if self.site.epoch < self.held_for or len(self.open) > 1:
             return
-        if draw.random() < 0.15:
+        if self.due and self.is_idle(self.due):
+            kind, self.due = self.due, None
+            await self.change(kind, draw)
+        elif self.due or draw.random() < 0.04:
+            self.due = self.due or draw.choice(ALONE)
+        elif draw.random() < 0.22:
             kinds = draw.choices(BY_FLEET, k=draw.choice((1, 1, 2)))
             # Two of a kind that names no station would be a command and its repeat.
             is_twice = [it.change["kind"] for it in self.open] + kinds
             kinds = [it for it in kinds if it not in ("move", "season") or is_twice.count(it) == 1]
             draws = [self.site.draw(f"change {it}") for it in range(len(kinds))]
             await asyncio.gather(*map(self.change, kinds, draws))
-        elif draw.random() < 0.12 and self.is_idle():
-            await self.change(draw.choice(ALONE), draw)
 
-    def is_idle(self) -> bool:
+    def is_idle(self, kind: str) -> bool:
+        """Whether no other change is under way. A visit to every station needs them all sound."""
         site = self.site
-        return not self.open and site.epoch >= self.last_epoch and site.at > self.last_first_run + 3
+        is_over = site.epoch >= self.last_epoch and site.at > self.last_first_run + 2
+        can_visit = not any(
+            it.fault in ("pause", "sleep", "full-disk", "image") for it in site.machines
+        )
+        return not self.open and is_over and (kind != "by-hand" or can_visit)
 
     def later(self, change: Line, at: float, errand: Callable[[], Awaitable[None]]) -> None:
         async def unless_dropped() -> None:
@@ -149,7 +159,7 @@ class Crew:
                 await start(kind, None, ["apply", FLEET, scenario], rest=rest)
             case "distant":
                 await self.plan_ahead(draw.choice((None, *present[:1])), via, draw)
-            case "by-hand" if not site.errands and not any(it.fault for it in site.machines):
+            case "by-hand":
                 await self.go_by_hand(via, draw)
 
     def settings(self) -> str:
@@ -173,7 +183,7 @@ class Crew:
         self.changes += 1
         about = {"change": self.changes, "kind": kind, "station": station, "via": via.name}
         self.site.note("changing", **about, **more)
-        return about | more
+        return about | more | {"since": self.site.at}
 
     async def start(
         self,

@@ -1,6 +1,6 @@
 //! One change at a time: a command waits for another, and no theft is lost to a rival.
 
-use std::thread;
+use std::{fs, thread};
 
 use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
@@ -45,6 +45,8 @@ fn a_theft_waits_for_the_change_under_way_and_keeps_it() {
     let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
     wait_until(|| fleet.dir.read("log").contains("Waiting"));
     assert!(!fleet.has("fleet/epoch-2"));
+    fs::remove_file(fleet.dir().join("fleet/station-0/api.sock")).unwrap();
+    wait_until(|| fleet.client(0).status().is_ok());
     fleet.play(2..=3);
     assert!(theft.0.wait().unwrap().success());
     fleet.see_through(4, &replacement);

@@ -17,6 +17,9 @@ use crate::commands::terminal::{counted, print};
 /// How far back a rover's last count is looked for: a week, at the usual period.
 const RUNS_SEARCHED: Run = 1_000;
 
+/// Of more stations than this, the text gives only the count.
+const IDS_LISTED: usize = 20;
+
 /// A rover that the last commit left out.
 #[derive(Serialize)]
 pub(super) struct Absent {
@@ -143,8 +146,10 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
                     .iter()
                     .map(|it| format!("  {it}")),
             );
-            let lacking = lacking.filter(|it| !it.is_empty());
-            lines.extend(lacking.map(|it| format!("  not known to have it: {it:?}")));
+            lines.extend(lacking.map(|ids| match ids.len() {
+                1..=IDS_LISTED => format!("  not known to have it: {ids:?}"),
+                count => format!("  not known to have it: {}", counted(count, "station")),
+            }));
         }
         None => lines.push("No change is under way at that station.".into()),
     }

@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use quiet_mesh_client::{Client, Status};
 use quiet_mesh_core::Run;
 use quiet_mesh_station::{Roster, epochs_held};
 
@@ -19,7 +20,20 @@ const RUNS_AHEAD: Run = 40;
 /// Nor does it wait for a virtual clock that has stood still for so long.
 const HELD: Duration = Duration::from_secs(30);
 
+/// A wait lasts for runs, and outlives a restart of its station that takes no longer than this.
+const RESTART: Duration = Duration::from_secs(10);
+
 const POLL: Duration = Duration::from_millis(100);
+
+fn status_of(client: &Client) -> Result<Status> {
+    let since = Instant::now();
+    loop {
+        match client.status() {
+            Err(error) if error.is_temporary() && since.elapsed() < RESTART => sleep(POLL),
+            status => return Ok(status?),
+        }
+    }
+}
 
 /// Returns once the `other` change is no longer under way at the station.
 pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<()> {
@@ -35,7 +49,7 @@ pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<(
     let (client, mut seen, mut since) = (via.folder.client(), None, Instant::now());
     let until = first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
     loop {
-        let status = client.status()?;
+        let status = status_of(&client)?;
         if (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch) {
             return Ok(());
         }
@@ -59,7 +73,7 @@ pub(super) fn await_commit(via: &Via, own: &Roster) -> Result<bool> {
     let (client, mut held, mut read_at) = (via.folder.client(), Vec::new(), None);
     let until = own.first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
     loop {
-        let status = client.status()?;
+        let status = status_of(&client)?;
         let now = (
             status.epoch,
             status.last_run,
