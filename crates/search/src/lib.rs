@@ -3,6 +3,7 @@
 //! A [`World`] is a simulated fleet with clients, whose every answer goes to the judge of
 //! `quiet-mesh check`. A test scripts one with [`Action`]s, and a [`Trial`] draws them from a seed.
 
+pub mod chain;
 mod changes;
 mod drive;
 mod lineage;

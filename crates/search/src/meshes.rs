@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::chain::{Chain, Change, Holder};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::fence::{Design, Fence, Index, Station};
 use quiet_mesh_core::{Algorithm, Census, Class, Fleet, Place, Role, ScheduleKind, StationId};
@@ -11,6 +10,7 @@ use quiet_mesh_sim::Setup;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::chain::{Chain, Change, Holder};
 use crate::lineage::census_with;
 use crate::marks::MARKS;
 

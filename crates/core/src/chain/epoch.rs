@@ -80,7 +80,8 @@ impl Gap {
     }
 
     /// The same, and the later epochs from `start` until `end`.
-    pub(super) fn and(self, start: u32, end: u32) -> Gap {
+    #[must_use]
+    pub fn and(self, start: u32, end: u32) -> Gap {
         if self.is_empty() {
             return Gap {
                 start,

@@ -1,13 +1,9 @@
-//! How the operator adds an epoch, with no need to know which have begun.
+//! Whose vote a new epoch must allow for.
 
 use alloc::vec::Vec;
 
-use super::{Electorate, Epoch, Gap, Header, Membership, Start, in_force, is_wanted};
+use super::{Electorate, Epoch, Header};
 use crate::Run;
-
-/// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Chain(Vec<Epoch>);
 
 /// The whole runs between handing a station an announcement and that epoch's first run.
 #[derive(Clone, Copy, Debug)]
@@ -20,31 +16,6 @@ pub struct Allowance {
     pub forced: Run,
 }
 
-/// The machine that is to be the rover of an id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
-    /// One that has never been in the fleet.
-    New,
-    /// The one that was in this epoch. That is the last, unless a change is undone.
-    AsIn(u32),
-}
-
-/// What the next epoch is to be.
-#[derive(Clone, Debug)]
-pub struct Change {
-    /// By id.
-    pub rovers: Vec<Option<Holder>>,
-    /// Its first run gets a higher number than this one, if an earlier epoch has used that by then.
-    pub start: Start,
-    /// An earlier epoch's, or the [next](Chain::next_season).
-    pub season: u32,
-    /// Whether its rovers get the vote with no quorum of the earlier ones. That can undo runs.
-    pub is_new_era: bool,
-    /// Epochs that the operator takes the fleet to have left, or never to enter. If that is wrong the
-    /// fleet may have to wait, but no result depends on it.
-    pub ruled_out: Vec<u32>,
-}
-
 /// An epoch that might never commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the rovers of epoch {epoch} may have the vote, so keep {lacking} more of them for now")]
@@ -55,111 +26,29 @@ pub struct TooFewLeft {
     pub lacking: usize,
 }
 
-impl Chain {
-    /// A chain of at least one epoch.
-    pub fn new(epochs: Vec<Epoch>) -> Self {
-        assert!(!epochs.is_empty() && epochs.is_sorted_by(|a, b| a.number < b.number));
-        Chain(epochs)
-    }
-
-    /// In the order of their numbers.
-    pub fn epochs(&self) -> &[Epoch] {
-        &self.0
-    }
-
-    /// The one that was made last.
-    pub fn last(&self) -> &Epoch {
-        self.0.last().expect("a chain is never empty")
-    }
-
-    /// The number of a season that no epoch has had.
-    pub fn next_season(&self) -> u32 {
-        self.0.iter().fold(0, |most, it| most.max(it.season)) + 1
-    }
-
-    /// Takes the last era never to have begun, so that the next epoch needs the quorum that it went without.
-    pub fn void_last_era(&mut self) {
-        let era = self.last().floor.epoch;
-        let first = self.0.partition_point(|it| it.number < era);
-        let floor = self.0[first - 1].floor;
-        self.0[first..].iter_mut().for_each(|it| it.floor = floor);
-    }
-
-    /// The earliest start of an epoch that is handed over at `now_ns`, and `needs` so long to spread while
-    /// a given one is in force. It waits its turn behind any that starts sooner, and cancels the others.
-    pub fn earliest_start_ns(&self, now_ns: i128, needs: impl Fn(&Epoch) -> Allowance) -> i128 {
-        let current = in_force(&self.0, now_ns).unwrap_or(self.last());
-        let waiting =
-            (self.0.iter()).filter(|it| it.start.ns > now_ns && is_wanted(it, &self.0, now_ns));
-        let soonest_ns = current.start.after(now_ns, needs(current).runs);
-        waiting.fold(soonest_ns, |start_ns, it| match it.start.ns < start_ns {
-            true => it.start.after(it.start.ns, needs(it).alone),
-            false => start_ns,
-        })
-    }
-
-    /// The epoch that makes `change`. `committed` is any snapshot that a station has committed. A later one
-    /// only lets more be changed.
-    pub fn next(&self, change: &Change, committed: Option<&Header>) -> Result<Epoch, TooFewLeft> {
-        let (last, number) = (self.last(), self.last().number + 1);
+impl Epoch {
+    /// Takes its parent's `floor`, or the voters of any snapshot that a station has `committed` since. A later
+    /// snapshot only lets more be changed.
+    ///
+    /// The rovers of `earlier` epochs, the parent's among them, may have got the vote too. It returns those that
+    /// still may, and fails unless this epoch keeps a quorum of each, and of its floor.
+    pub fn take_voters(
+        &mut self,
+        floor: Electorate,
+        mut earlier: Vec<Electorate>,
+        committed: Option<&Header>,
+    ) -> Result<Vec<Electorate>, TooFewLeft> {
         let seen = committed.map(|it| it.joining.unwrap_or(it.voters));
-        let floor = (seen.filter(|it| it.epoch >= last.floor.epoch)).unwrap_or(last.floor);
-        let membership = |(id, holder): (usize, &Option<Holder>)| match (*holder)? {
-            Holder::New => Some(Membership {
-                since: number,
-                gap: Gap::default(),
-            }),
-            Holder::AsIn(epoch) => self.membership(id, epoch),
-        };
-        let mut next = Epoch {
-            number,
-            start: self.start(change, floor),
-            season: change.season,
-            floor,
-            rovers: change.rovers.iter().enumerate().map(membership).collect(),
-        };
-        if change.is_new_era {
-            next.floor = next.electorate();
-        }
-        let later = self.since(next.floor).map(Epoch::electorate);
-        let all = [next.floor].into_iter().chain(later);
-        for voters in all.filter(|it| Some(*it) == seen || !change.ruled_out.contains(&it.epoch)) {
-            if let margin @ ..0 = next.margin(voters, next.ids()) {
+        self.floor = seen.filter(|it| it.epoch >= floor.epoch).unwrap_or(floor);
+        // The rovers of an epoch that the fleet has left can no longer get the vote.
+        let reached = committed.map_or(0, |it| it.epoch);
+        earlier.retain(|it| it.epoch > self.floor.epoch && it.epoch >= reached);
+        for &voters in [self.floor].iter().chain(&earlier) {
+            if let margin @ ..0 = self.margin(voters, self.ids()) {
                 let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
                 return Err(TooFewLeft { epoch, lacking });
             }
         }
-        Ok(next)
-    }
-
-    /// The fleet may be in any of these, and their rovers may have the vote.
-    fn since(&self, floor: Electorate) -> impl Iterator<Item = &Epoch> {
-        self.0.iter().filter(move |it| it.number >= floor.epoch)
-    }
-
-    /// The first run gets a number that none of those has used by then.
-    fn start(&self, change: &Change, floor: Electorate) -> Start {
-        let Start { run, ns, .. } = change.start;
-        let may_play = |it: &&Epoch| it.start.ns <= ns && !change.ruled_out.contains(&it.number);
-        let used = self
-            .since(floor)
-            .filter(may_play)
-            .map(|it| it.start.next_run(ns));
-        Start {
-            run: used.max().unwrap_or(run),
-            ..change.start
-        }
-    }
-
-    /// That in the next epoch of the machine which was rover `id` in `epoch`.
-    fn membership(&self, id: usize, epoch: u32) -> Option<Membership> {
-        let held = |it: &Epoch| it.rovers.get(id)?.clone();
-        let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
-        let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
-        let (last_in, mut gap) = self.0.iter().rev().find_map(its_own)?;
-        if last_in < self.last().number {
-            gap = gap.and(last_in + 1, self.last().number + 1);
-        }
-        Some(Membership { since, gap })
+        Ok(earlier)
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent};
-use quiet_mesh_core::chain::Holder;
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
 use quiet_mesh_sim::Power;
 
 use super::{Heir, World};
 use crate::Drive;
+use crate::chain::Holder;
 use crate::meshes::next_epoch;
 
 impl<D: Drive> World<D> {

@@ -1,9 +1,8 @@
 //! The operator makes the story's next epoch.
 
-use quiet_mesh_core::chain::{
-    Chain, Change, Electorate, Epoch, Header, Holder, Membership, Start, TooFewLeft,
-};
+use quiet_mesh_core::chain::{Electorate, Epoch, Header, Membership, Start, TooFewLeft};
 use quiet_mesh_core::quorum_of;
+use quiet_mesh_search::chain::{Chain, Change, Holder};
 
 use crate::story::{Broken::*, Story, members};
 

@@ -1,7 +1,8 @@
 //! Every history within a story's bounds.
 
 use quiet_mesh_core::Allowance;
-use quiet_mesh_core::chain::{Chain, Disk, in_force, is_wanted};
+use quiet_mesh_core::chain::{Disk, in_force, is_wanted};
+use quiet_mesh_search::chain::Chain;
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
 use crate::fleet::{Breach, Fleet, Proposal};

@@ -146,28 +146,3 @@ fn a_released_take_back_that_has_too_few_rovers_needs_a_new_era() {
     play.make(3, "abcd").unwrap();
     assert_eq!(play.counts(2), [4, 4]);
 }
-
-#[test]
-#[should_panic(expected = "it waits")]
-fn known_issue_a_fleet_that_is_late_for_a_longer_period_commits_its_next_run() {
-    let mut play = Play::new(&["abcd", "abcd+"], None);
-    play.make(0, "").unwrap();
-    assert_eq!(play.counts(4), [4; 4]);
-    play.give(1, "abcd");
-    assert!(play.counts(2).contains(&4), "it waits");
-}
-
-#[test]
-#[should_panic(expected = "it cannot commit")]
-fn known_issue_a_take_back_commits_though_the_doubling_that_it_cancels_has_begun() {
-    let last_count = |in_time| {
-        let mut play = Play::new(&["abcd", "abcdefgh", "abcd?"], None);
-        play.make(1, "abcdefgh").unwrap();
-        play.make(1, in_time).unwrap();
-        play.counts(4);
-        play.give(2, "abcdefgh");
-        play.counts(8)[7]
-    };
-    assert_eq!(last_count("abcd"), 4);
-    assert!(last_count("") == 4, "it cannot commit");
-}

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::chain::{Header, TooFewLeft};
+use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::{Class, MAX_EPOCH, Timing};
 
 use super::given::Given;
@@ -62,23 +62,12 @@ impl Roster {
     /// keeps a quorum of all that may have the vote.
     pub(super) fn keep_voters(&mut self, parent: &Roster, committed: Option<Header>) -> Result<()> {
         let committed = committed.filter(|it| it.epoch <= parent.epoch);
-        let seen = committed.map(|it| it.joining.unwrap_or(it.voters));
-        self.floor = (seen.filter(|it| it.epoch >= parent.floor.epoch)).unwrap_or(parent.floor);
-        // The rovers of an epoch that the fleet has left can no longer get the vote.
-        let from = committed.map_or(0, |it| it.epoch).max(self.floor.epoch + 1);
-        let mut later = parent.ledger.voters.clone();
-        later.push(parent.link().electorate());
-        later.retain(|it| it.epoch >= from);
-        let link = self.link();
-        for voters in [self.floor].iter().chain(&later) {
-            if let margin @ ..0 = link.margin(*voters, link.ids()) {
-                let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
-                return Err(TooFewLeft { epoch, lacking }).context(
-                    "the new epoch might never commit. Change fewer at a time, and show that the last change has committed with --via FOLDER. If the others are gone for good, go by hand with --without-old-quorum",
-                );
-            }
-        }
-        self.ledger.voters = later;
+        let (mut link, mut earlier) = (self.link(), parent.ledger.voters.clone());
+        earlier.push(parent.link().electorate());
+        self.ledger.voters = link.take_voters(parent.floor, earlier, committed.as_ref()).context(
+            "the new epoch might never commit. Change fewer at a time, and show that the last change has committed with --via FOLDER. If the others are gone for good, go by hand with --without-old-quorum",
+        )?;
+        self.floor = link.floor;
         Ok(())
     }
 }
