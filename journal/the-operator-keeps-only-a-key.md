@@ -21,7 +21,7 @@ It is signed with the announcement, and every station keeps it. The station's si
 | A rover's theft | 528 bytes | 567 |
 | Then a move that adds 21 relays | 1,436 | 1,600 |
 
-So a move near a multiple of 1,500 bytes now takes two more runs. One test met that.
+So a move that is near a multiple of 750 bytes takes one more run. One test met that. Among 800 rovers, of a theft after 1 to 100 others at most 675 bytes travel (80 trials, rovers and relays), against the 650 that was recorded before. A run carries 750.
 
 ## What the folder still notes
 
@@ -38,7 +38,7 @@ The note is not needed to make a change. **Two copies cannot see each other's lo
 | Option | Result |
 |---|---|
 | Every command returns only after a commit | Half an hour at the usual period, and for ever on a stand-in whose clock the same shell steps. It stays `--wait` |
-| A second change is merged into the one under way | That cancels the first, and voids the folders that it gave out |
+| A second change is merged into the one under way | That voids the folders that the first gave out. It is kept for a theft after a rover's theft, before any run has started: that gave out none, and three rovers stolen in one night would otherwise take six runs to shut out |
 | **Wait for the other, then sign** | Chosen. A theft goes ahead only of a change that would begin later than it can |
 
 A command first hands over its folder's last change if the station lacks it. Otherwise two commands at two stations, seconds apart, would be rivals, and one that had exited 0 would lose.

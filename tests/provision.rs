@@ -9,7 +9,10 @@ use common::{Scratch, json, printed, run};
 use quiet_mesh_core::chain::Electorate;
 use quiet_mesh_core::{Catalog, Timing};
 use quiet_mesh_scenario::Scenario;
-use quiet_mesh_station::Roster;
+use quiet_mesh_station::{
+    OperatorFolder, OperatorFolders, Roster, RosterChanges, trial_announcement,
+};
+use rand::prelude::*;
 use serde_json::{Value, json};
 
 const HEADER: &str = "id,x_m,y_m,name,role\n";
@@ -352,4 +355,38 @@ fn a_run_that_outgrows_the_period_is_refused() {
     let dir = &provisioned();
     write_mesh(dir, ROWS, "", "save_ms = 60000\nlaps = 1000000");
     dir.refuses(NEXT, "keeps its period of 600 s");
+}
+
+/// A fence delivers so many bytes in one run, and a theft that has more takes a fourth.
+const BYTES_A_RUN: usize = 750;
+
+#[test]
+fn a_theft_among_800_travels_in_one_run_after_a_hundred_others() {
+    let (dir, catalog) = (&Scratch::new(), Catalog::default());
+    printed(dir, "generate canyon --stations 800 --faults 0 --out mesh");
+    printed(dir, "provision mesh --out 0");
+    let mut rovers = Vec::from_iter(0..800);
+    rovers.shuffle(&mut StdRng::seed_from_u64(1));
+    let gone = Vec::from_iter(rovers[..100].iter().map(u16::to_string)).join(",");
+    printed(
+        dir,
+        &format!("provision mesh --after 0 --out 1 --first-run 9 --over-the-air --retire {gone}"),
+    );
+    let last = OperatorFolder::open(&dir.join("1")).unwrap();
+    let parent = OperatorFolders::around(last.path())
+        .unwrap()
+        .parent_in(&last)
+        .unwrap();
+    for id in [rovers[100], rovers[103], 940] {
+        let (mut changes, mut next) = (RosterChanges::default(), parent.roster.clone());
+        [&mut changes.retire, &mut changes.replace][usize::from(id >= 800)].push(id);
+        next.first_run += 1;
+        let next = parent.followed_by(next, &changes, &catalog).unwrap();
+        let whole = trial_announcement(&parent, &next, None, &changes).unwrap();
+        let travels = parent.abridged_len(&whole);
+        assert!(
+            travels <= BYTES_A_RUN && whole.len() > 5 * BYTES_A_RUN,
+            "{travels} bytes"
+        );
+    }
 }

@@ -16,7 +16,7 @@ from .site import LONGEST_WAIT_S, Machine, Site
 FLEET = Path("operator/fleet")
 BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
 # These need the fleet to themselves.
-ALONE = ("distant", "by-hand", "old-copy", "algorithm")
+ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")

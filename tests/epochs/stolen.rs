@@ -56,6 +56,24 @@ fn a_theft_waits_for_the_change_under_way_and_keeps_it() {
 }
 
 #[test]
+fn thefts_that_are_reported_between_two_runs_take_force_together() {
+    let mut fleet = in_the_field();
+    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.change("stolen fleet 4");
+    let last = fleet.change(&format!("stolen fleet {ROVERS}"));
+    let again = fleet.change("stolen fleet 3");
+    assert_eq!(
+        [&again["repeat"], &again["epoch"]],
+        [&json!(true), &last["epoch"]]
+    );
+    let run = fleet.see_through(2, &last);
+    assert_eq!(
+        (run, &fleet.result(7, run)["sum"]),
+        (4, &json!(255 - 8 - 16))
+    );
+}
+
+#[test]
 fn a_theft_is_no_repeat_of_a_replacement_and_shuts_the_spare_out_too() {
     for id in [3, ROVERS] {
         let fleet = in_the_field();
@@ -83,12 +101,13 @@ fn the_theft_of_a_retired_rover_makes_no_epoch() {
 fn commands_that_overlap_keep_each_other_s_changes() {
     let fleet = in_the_field();
     let run = thread::scope(|scope| {
-        let steal = |id| fleet.change(&format!("stolen fleet {id}"));
-        let commands = [3, 4, 5].map(|id| scope.spawn(move || steal(id)));
+        let change = |line| fleet.change(line);
+        let lines = ["stolen fleet 3", "retire fleet 4", "stolen fleet 5"];
+        let commands = lines.map(|it| scope.spawn(move || change(it)));
         fleet.play_until(2..40, |_| {
             let have_ended = || commands.iter().all(|it| it.is_finished());
             wait_until(|| have_ended() || !fleet.status(0)["next_epoch"].is_null());
-            fleet.status(0)["epoch"] == 3
+            have_ended() && fleet.status(0)["next_epoch"].is_null()
         })
     });
     fleet.play_through(run + 1);
@@ -99,7 +118,7 @@ fn commands_that_overlap_keep_each_other_s_changes() {
 fn a_change_that_another_station_was_given_is_not_undone_by_the_next() {
     let fleet = in_the_field();
     fleet.run("fleet stolen fleet 3 --via fleet/station-7");
-    fleet.change_while_playing(2, "stolen fleet 4");
+    fleet.change_while_playing(2, "retire fleet 4");
     assert_eq!(fleet.roster("fleet/epoch-2").retired, [3, 4]);
 }
 

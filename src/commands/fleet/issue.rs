@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use quiet_mesh_core::change::Refusal;
 use quiet_mesh_core::{Allowance, Catalog, Run, StationId};
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, OperatorFolders, Roster, Secret, hand_announcement,
@@ -16,11 +17,14 @@ use super::field::Change;
 use super::hiding::check_hiding;
 use super::kept::{keep, keep_spots};
 use super::outcome::{Outcome, Stage};
-use super::repeats::{asked, earlier, is_done, pin};
+use super::repeats::{asked, earlier, has_theft, is_done, pin};
 use super::request::{self, Request};
 use super::service::{LostService, less_the_retired};
 use super::via::{Via, lost_quorum, too_few_rovers};
 use super::waiting::{RUNS_AWAITED, await_commit, await_turn};
+
+/// A station that refuses a change more often than this has more than a rival in the way.
+const MOST_REFUSALS: u32 = 3;
 
 /// What one look at the station leads to.
 enum Step {
@@ -31,15 +35,20 @@ enum Step {
 
 pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     let mut folders = OperatorFolders::around(&change.target().fleet)?;
+    let mut refusals = 0;
     loop {
         let target = change.target();
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
         let mut via = Via::open(&target.via, &folders, catalog)?;
         via.check_is_with_fleet()?;
-        if !target.dry_run {
-            finish_last(&mut via, &folders)?;
-        }
-        let step = step(&mut change, &mut via, &folders)?;
+        let step = match step(&mut change, &mut via, &folders) {
+            // A rival has reached the station since it was read. The next look finds that.
+            Err(error) if error.is::<Refusal>() && refusals < MOST_REFUSALS => {
+                refusals += 1;
+                continue;
+            }
+            step => step?,
+        };
         drop(turn);
         let target = change.target();
         match step {
@@ -57,21 +66,24 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
 
 /// Hands over the last change that these folders have made, if it can still take force and the station lacks
 /// it. Another station may have it, and a rival would undo what the operator was told of.
-fn finish_last(via: &mut Via, folders: &OperatorFolders) -> Result<()> {
+///
+/// Returns it if the station holds a rival that goes first.
+fn finish_last<'a>(via: &mut Via, folders: &'a OperatorFolders) -> Result<Option<&'a Roster>> {
     let last = (folders.all().iter()).rfind(|it| Request::of(it.path()).is_some());
     let Some(last) = last.filter(|it| it.roster.is_child_of(&via.parent.roster)) else {
-        return Ok(());
+        return Ok(None);
     };
     if via.pending.as_ref().map(Roster::serial) != Some(last.roster.serial()) {
         via.check_stays_in(&last.roster)?;
-        // A rival that outranks it stays, and is waited for.
-        if let Err(error) = hand_over(last.path(), via) {
-            ensure!(via.pending.is_some(), error);
-            return Ok(());
+        match hand_over(last.path(), via) {
+            Err(error) if error.is::<Refusal>() && via.pending.is_some() => {
+                return Ok(Some(&last.roster));
+            }
+            handed => handed?,
         }
         via.pending = Some(last.roster.clone());
     }
-    Ok(())
+    Ok(None)
 }
 
 fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result<Step> {
@@ -79,6 +91,12 @@ fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result
         |it| Ok(Step::Tell(Box::new(it))),
         |it| Ok(Step::WaitFor(Box::new(it))),
     );
+    let is_dry = change.target().dry_run;
+    let refused = if is_dry {
+        None
+    } else {
+        finish_last(via, folders)?
+    };
     if let Some(pending) = &via.pending {
         via.check_stays_in(pending)?;
     }
@@ -95,39 +113,71 @@ fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result
     }
     let in_force = earlier.filter(|it| via.parent.roster.follows(&it.roster));
     if is_done(change, in_force, via, folders)? {
-        let none = || Outcome::nothing_to_do(&via.parent.roster);
+        let none = || Outcome::nothing_to_do(&via.parent.roster, Stage::InForce);
         return tell(in_force.map_or_else(none, |it| Outcome::repeat(it, Stage::InForce)));
     }
-    let (is_theft, is_dry) = (
-        matches!(change, Change::Stolen { .. }),
-        change.target().dry_run,
-    );
     check_no_round_waits(via, folders)?;
-    let pending = via.pending.clone();
-    if let Some(pending) = pending.clone().filter(|_| !is_theft && !is_dry) {
-        return wait(pending);
-    }
-    pending.iter().for_each(|it| via.parent.outrank(it));
-    let mut draft = Draft::of(change, via, folders)?;
-    let mut notes = Vec::new();
-    if let Some(pending) = pending {
-        // Only a theft goes ahead of a change that would hold it up, and never ahead of another theft.
-        let last = &via.parent.roster;
-        let patience = via.runs(RUNS_AWAITED) * Run::from(pending.shuts_out_hardware_of(last));
-        let is_sooner = draft.roster.first_run + patience < pending.first_run;
-        let goes_ahead = is_theft && is_sooner && pending.has_operator_key_of(last);
-        let (epoch, first_run) = (pending.epoch, pending.first_run);
-        notes.push(match goes_ahead {
-            true => format!("This goes ahead of epoch {epoch}, which was due with run {first_run}. That is dropped, with any folders that it made: repeat its command once this is in force."),
-            false if is_dry => format!("It would wait for epoch {epoch}, which is due with run {first_run}, and whose changes are left out of this."),
-            false => return wait(pending),
-        });
-    }
+    let (mut draft, mut notes) = match via.pending.clone() {
+        None => (Draft::of(change, via, folders, &[])?, Vec::new()),
+        Some(pending) if has_theft(&pending, change)? => {
+            return tell(Outcome::nothing_to_do(&pending, Stage::UnderWay));
+        }
+        Some(pending) => {
+            via.parent.outrank(&pending);
+            let was_refused =
+                refused.is_some_and(|it| earlier.is_some_and(|own| own.roster == *it));
+            match go_ahead(change, via, folders, &pending)?.filter(|_| !was_refused) {
+                Some((draft, note)) => (draft, vec![note]),
+                None if is_dry => {
+                    let note = format!(
+                        "It would wait for epoch {}, which is due with run {}, and whose changes are left out of this.",
+                        pending.epoch, pending.first_run
+                    );
+                    (Draft::of(change, via, folders, &[])?, vec![note])
+                }
+                None => return wait(pending),
+            }
+        }
+    };
     notes.extend(passed_over(via, folders));
     let lost = earlier.filter(|_| in_force.is_none() && !is_dry);
     notes.extend(lost.map(void_folders).transpose()?.flatten());
     draft.edit.crew.extend(notes);
     tell(draft.sign(change, via)?)
+}
+
+/// The draft of a theft that is to take the place of the `pending` change, and what to say of that. Any other
+/// command waits. So does a theft that would gain nothing, or would leave other hardware in for longer.
+fn go_ahead(
+    change: &Change,
+    via: &Via,
+    folders: &OperatorFolders,
+    pending: &Roster,
+) -> Result<Option<(Draft, String)>> {
+    let (
+        last,
+        Roster {
+            epoch, first_run, ..
+        },
+    ) = (&via.parent.roster, pending);
+    if !matches!(change, Change::Stolen { .. }) || !pending.has_operator_key_of(last) {
+        return Ok(None);
+    }
+    // Rovers that are stolen together go out together, unless that would leave no quorum.
+    if pending.is_theft && pending.new_hardware().is_empty() {
+        let both = Draft::of(change, via, folders, &pending.retired).ok();
+        let note = format!("This takes the place of epoch {epoch}, and shuts its rovers out too.");
+        return Ok(both
+            .filter(|it| it.roster.first_run <= *first_run)
+            .map(|it| (it, note)));
+    }
+    let draft = Draft::of(change, via, folders, &[])?;
+    let patience = via.runs(RUNS_AWAITED) * Run::from(pending.shuts_out_hardware_of(last));
+    let is_sooner = !pending.is_theft && draft.roster.first_run + patience < *first_run;
+    let note = format!(
+        "This goes ahead of epoch {epoch}, which was due with run {first_run}. That is dropped, with any folders that it made: repeat its command once this is in force."
+    );
+    Ok(is_sooner.then_some((draft, note)))
 }
 
 /// A note, if `provision` has made a later epoch that the station lacks. Another station may have it.
@@ -175,8 +225,15 @@ struct Draft {
 }
 
 impl Draft {
-    fn of(change: &Change, via: &Via, folders: &OperatorFolders) -> Result<Self> {
-        let (edit, parent) = (Edit::of(change, via, folders)?, &via.parent);
+    /// It also has these ids `retired`.
+    fn of(
+        change: &Change,
+        via: &Via,
+        folders: &OperatorFolders,
+        retired: &[StationId],
+    ) -> Result<Self> {
+        let (mut edit, parent) = (Edit::of(change, via, folders)?, &via.parent);
+        edit.changes.retire.extend(retired);
         let mut roster = edit.roster(via.next_run()? + 1, via)?;
         roster.is_theft = matches!(change, Change::Stolen { .. });
         via.check_stays_in(&roster)?;

@@ -57,10 +57,10 @@ impl Outcome {
         }
     }
 
-    pub fn nothing_to_do(in_force: &Roster) -> Self {
+    pub fn nothing_to_do(has_it: &Roster, stage: Stage) -> Self {
         Outcome {
             is_repeat: true,
-            ..Outcome::new(in_force.clone(), None, Request::default(), Stage::InForce)
+            ..Outcome::new(has_it.clone(), None, Request::default(), stage)
         }
     }
 

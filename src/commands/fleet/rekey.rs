@@ -76,7 +76,7 @@ impl Rekey {
     ) -> Result<Installed> {
         let (bytes, next_run) = (fs::read(file)?, next_run_of(folder));
         let installed = if self.catch_up {
-            let runs = last_run_with_fleet(folder);
+            let runs = last_run_with_fleet(folder, catalog);
             let fresh = ratchet_beside(file, &bytes);
             let status = folder.client().status();
             let recovery = Recovery {

@@ -83,6 +83,16 @@ pub(super) fn earlier<'a>(
         .filter(|_| asked.is_some()))
 }
 
+/// Whether the change is the theft of a rover that another theft, which is `pending`, retires.
+pub(super) fn has_theft(pending: &Roster, change: &Change) -> Result<bool> {
+    Ok(match change {
+        Change::Stolen { id, .. } if pending.is_theft => {
+            pending.role(pending.find(id)?) == Role::Retired
+        }
+        _ => false,
+    })
+}
+
 /// Whether the epoch in force has the change. It descends from any that was `made` for the same words.
 pub(super) fn is_done(
     change: &Change,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
-use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held};
+use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
 use serde_json::json;
 
 /// A station that is up is in one of so many runs.
@@ -60,7 +60,7 @@ impl<'a> Via<'a> {
             let rest = Run::from(parent.roster.rest.max(1));
             let played = status.last_run.map(|it| it - it % rest);
             return Ok(Via {
-                is_with_fleet: !status.silent && is_with_fleet(&client, &status, played),
+                is_with_fleet: !status.silent && is_with_fleet(&folder, &status, played, catalog),
                 pending: held.pop().filter(|it| it.epoch > parent.roster.epoch),
                 folder,
                 status,
@@ -104,7 +104,12 @@ impl<'a> Via<'a> {
 }
 
 /// Whether the station heard of most rovers or most relays in its `last_run`. A new fleet has had none.
-fn is_with_fleet(client: &Client, status: &Status, last_run: Option<Run>) -> bool {
+fn is_with_fleet(
+    folder: &Folder,
+    status: &Status,
+    last_run: Option<Run>,
+    catalog: &Catalog,
+) -> bool {
     let has_most_rovers = |report: RunReport| {
         let heard = report
             .abort
@@ -114,26 +119,29 @@ fn is_with_fleet(client: &Client, status: &Status, last_run: Option<Run>) -> boo
     };
     last_run.map_or(status.epoch == 0, |run| {
         status.last_commit.is_some_and(|it| it.run >= run)
-            || has_most_relays(client, run)
-            || client.run(run).is_ok_and(has_most_rovers)
+            || has_most_relays(folder, run, catalog)
+            || folder.client().run(run).is_ok_and(has_most_rovers)
     })
 }
 
 /// The last run, if a rover has committed it, or a relay has heard of most of the fence in it.
-pub(super) fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
+pub(super) fn last_run_with_fleet(folder: &Folder, catalog: &Catalog) -> Option<Run> {
     let client = folder.client();
     let status = client.status().ok()?;
     status.last_run.filter(|&run| match status.role {
         Role::Rover => (client.run(run)).is_ok_and(|it| it.status == RunStatus::Committed),
-        _ => has_most_relays(&client, run),
+        _ => has_most_relays(folder, run, catalog),
     })
 }
 
 /// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
-fn has_most_relays(client: &Client, last_run: Run) -> bool {
-    let report = client.fence().ok().flatten();
+fn has_most_relays(folder: &Folder, last_run: Run, catalog: &Catalog) -> bool {
+    let report = folder.client().fence().ok().flatten();
     report.is_some_and(|FenceReport { run, upkeep, .. }| {
-        run >= last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
+        let is_heard =
+            |id| !upkeep.cut_off.contains(&id) && upkeep.down.iter().all(|it| it.station != id);
+        run >= last_run
+            && fleet_of(folder, catalog).is_ok_and(|it| it.0.is_most_of_the_fence(is_heard))
     })
 }
 

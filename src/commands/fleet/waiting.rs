@@ -84,7 +84,7 @@ pub(super) fn await_commit(via: &Via, own: &Roster) -> Result<bool> {
         }
         if !held.iter().any(|it| it.follows(own)) {
             eprintln!(
-                "Another change has gone ahead of epoch {}, so this one is made again.",
+                "Another change has taken the place of epoch {}, so this one goes on from that.",
                 own.epoch
             );
             return Ok(false);
