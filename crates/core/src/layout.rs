@@ -4,6 +4,7 @@ pub use crate::snapshot::handovers::Handover;
 pub use crate::snapshot::orders::Moment;
 pub use crate::snapshot::rows::{Name, RowSalt};
 pub use crate::storage::lineage::{Head, Lineage};
+pub use crate::storage::log::key::Key;
 pub use crate::storage::log::passed_over::list_passed_over;
-pub use crate::storage::log::records::{Given, Key, Logged, Session, State};
+pub use crate::storage::log::records::{Given, Logged, Session, State};
 pub use crate::storage::log::{Gap, Log, Stint, Writer};

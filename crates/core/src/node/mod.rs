@@ -25,7 +25,7 @@ use crate::carrier::Carrier;
 use crate::chain::Header;
 use crate::crypto::seal::fill;
 use crate::storage::endorsements::Endorsements;
-use crate::storage::log::keeper::Standing;
+use crate::storage::log::standing::Standing;
 use crate::storage::saver::{After, Prepared, Save};
 use crate::storage::store::load;
 use crate::storage::unproven::Unproven;

@@ -6,7 +6,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::Stamp;
-use super::records::{Key, Logged, State};
+use super::key::Key;
+use super::records::{Logged, State};
 use crate::snapshot::rows::Name;
 use crate::{Change, Input, Inquiry, Receipt, Run, Screened, Store, StoreError};
 

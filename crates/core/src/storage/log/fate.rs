@@ -5,9 +5,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
+use super::key::hash_key;
 use super::proof::Proof;
 use super::receipt::digest_of_body;
-use super::records::{Logged, State, hash_key};
+use super::records::{Logged, State};
 use super::total::TotalReport;
 use super::{Stamp, Writer};
 use crate::{

@@ -4,7 +4,8 @@ use alloc::vec::Vec;
 use core::cmp::Ordering;
 use core::ops::Range;
 
-use super::records::{Given, Key, Logged, State};
+use super::key::Key;
+use super::records::{Given, Logged, State};
 use super::total::ClosedSeason;
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;

@@ -5,8 +5,9 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::keeper::Keeper;
+use super::key::Key;
 use super::receipt::digest_of_number;
-use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
+use super::records::{Given, KEYS_KEPT, Logged, MOST_INPUTS, Session, State};
 use super::{Log, Stamp};
 use crate::snapshot::count;
 use crate::storage::store::Edit;

@@ -7,6 +7,7 @@ use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
 use super::follow::Sight;
+use super::standing::Standing;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
 use crate::snapshot::claim::{self, Basis, Claim, Salt, named, next_salt};
@@ -44,19 +45,6 @@ pub(crate) struct Keeper {
     pub is_overflowing: bool,
     /// Up to which date the row is early, if this start has written it so.
     pub row_early_until: Run,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Standing {
-    /// It owns the row in this term and under this salt, as far as its last commit shows.
-    Owner(Run, Salt),
-    /// It has claimed the row from the run after `since`. An owner that changes its salt keeps its `term`,
-    /// and the first start of the fleet's first hardware, before any run, has term 0.
-    Claimant {
-        salt: Salt,
-        since: Option<Run>,
-        term: Option<Run>,
-    },
 }
 
 /// What has happened at the node. Each step waits its turn for the disk.
@@ -106,34 +94,6 @@ impl Hash for Step {
             Step::End(outcome, sight) => (outcome, sight).hash(state),
             Step::Adopt(..) | Step::Settle(..) => {}
         }
-    }
-}
-
-impl Standing {
-    pub fn writer(self) -> Writer {
-        match self {
-            Standing::Owner(term, _) => Writer::Term(term),
-            Standing::Claimant { salt, .. } => Writer::Claim(salt),
-        }
-    }
-
-    /// The term that it owns, or will if it is ever counted. With none, the rover is recovering.
-    pub fn term(self) -> Option<Run> {
-        match self {
-            Standing::Owner(term, _) => Some(term),
-            Standing::Claimant { term, .. } => term,
-        }
-    }
-
-    /// The term that a commit has shown to be its own. A copy's first start may get term 0 as well.
-    pub fn granted_term(self) -> Option<Run> {
-        let is_first = matches!(self, Standing::Claimant { since: None, .. });
-        self.term().filter(|_| !is_first)
-    }
-
-    pub fn salt(self) -> Salt {
-        let (Standing::Owner(_, salt) | Standing::Claimant { salt, .. }) = self;
-        salt
     }
 }
 

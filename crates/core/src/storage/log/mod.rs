@@ -13,17 +13,20 @@
 //! 4. A row that may have an input before the run that a clock has dated it to says that it is early. So
 //!    beside any other row, the date of a clock that was not proven is as good as a sure one.
 
+pub(crate) mod change;
 pub(crate) mod dropped;
 pub(crate) mod fate;
 pub(crate) mod follow;
 pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod keeper;
+pub(crate) mod key;
 pub(crate) mod passed_over;
 mod proof;
 pub(crate) mod receipt;
 pub(crate) mod records;
 pub(crate) mod resend;
+pub(crate) mod standing;
 pub(crate) mod taken;
 pub(crate) mod total;
 

@@ -9,8 +9,8 @@ use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::keeper::Standing;
-use super::records::hash_key;
+use super::key::hash_key;
+use super::standing::Standing;
 use crate::snapshot::claim::{Salt, next_salt};
 use crate::snapshot::rows::{Name, RowSalt};
 use crate::wire::mix::mix;

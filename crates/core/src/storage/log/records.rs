@@ -8,6 +8,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::key::{Key, hash_key};
 use super::{Log, Stamp};
 use crate::basics::IS_SMALL;
 use crate::storage::store::{Edit, encode, load, require};
@@ -46,17 +47,6 @@ pub struct Logged {
     pub earliest: Option<Run>,
     /// The season that the log was in as it took the input. Its runs do not show that at a stray rover.
     pub season: Option<u32>,
-}
-
-/// How a client names an input.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Key {
-    /// It gave no key.
-    None,
-    /// The key.
-    Text(String),
-    /// The first bytes of the key's BLAKE3, where nothing more is known.
-    Hash([u8; 16]),
 }
 
 /// Whether an input is still held.
@@ -141,40 +131,6 @@ impl Given {
             _ => self.run > other.run,
         }
     }
-}
-
-impl Key {
-    /// What the log files it under.
-    pub(crate) fn hash(&self) -> Option<u64> {
-        self.digest().map(short)
-    }
-
-    fn digest(&self) -> Option<[u8; 16]> {
-        match self {
-            Key::None => None,
-            Key::Text(text) => Some(digest(text)),
-            Key::Hash(digest) => Some(*digest),
-        }
-    }
-
-    pub(crate) fn is(&self, key: &str) -> bool {
-        match self {
-            Key::Text(text) => text == key,
-            _ => self.digest() == Some(digest(key)),
-        }
-    }
-}
-
-fn digest(key: &str) -> [u8; 16] {
-    blake3::hash(key.as_bytes()).as_bytes().as_chunks().0[0]
-}
-
-fn short(digest: [u8; 16]) -> u64 {
-    u64::from_le_bytes(digest.as_chunks().0[0])
-}
-
-pub(crate) fn hash_key(key: &str) -> u64 {
-    short(digest(key))
 }
 
 /// The [`Record::Key`] that leads to a [`Record::Input`], if that has a key.

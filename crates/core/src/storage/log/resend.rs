@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
+use super::key::hash_key;
 use super::receipt::{MOST_COVER, digest_of_number, digest_of_row};
-use super::records::{Given, hash_key};
+use super::records::Given;
 use super::{Log, Stamp};
 use crate::snapshot::count;
 use crate::{FieldKind, Input, Receipt, Run};

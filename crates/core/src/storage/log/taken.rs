@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 
 use super::Stamp;
-use super::records::{State, hash_key};
+use super::key::hash_key;
+use super::records::State;
 use crate::{Inquiry, Store, StoreError};
 
 /// Some of the keys that a log has taken since a stamp, newest first.

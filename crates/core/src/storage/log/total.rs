@@ -7,7 +7,8 @@ use core::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use super::input::{Change, Refusal};
+use super::change::Change;
+use super::input::Refusal;
 use super::records::{Logged, State};
 use crate::algorithms::{Values, by_field};
 use crate::storage::store::Edit;
