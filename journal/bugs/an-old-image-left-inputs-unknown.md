@@ -22,11 +22,15 @@ Going back gave up such dates too, so an input that the image took *before* it h
 | Append the input to the log as counted | A receipt has only a digest of its field and amount |
 | **Save what a receipt has proven, by the input's number and key** | Chosen. A bare repeat of that key then counts once too |
 
-So once any client has heard `counted`, all do, unless the store is lost again. One that asks first can still hear `unknown`. The test is `what_one_client_s_receipt_has_proven_is_told_to_a_client_with_an_older_one`.
+So once any client has heard `counted` after the loss, all do, until the store is lost again. One that asks first can still hear `unknown`, as can one with no receipt if `counted` was heard only before the loss. The test is `what_one_client_s_receipt_has_proven_is_told_to_a_client_with_an_older_one`.
 
 ## A restored gateway
 
 **Seed 916100015.** A gateway's state was put back while its rover recovered from an image. It could then date the queued input only by its backup, which lay within the watermark. The rover's answer was right.
+
+## Played again
+
+With these fixes, no client of a station heard an `unknown` in the four seeds that the judge finds no cause for. The seasons' changes of the fleet differ by now, so those are not the same histories.
 
 ## A spare's date hid a counted sending
 

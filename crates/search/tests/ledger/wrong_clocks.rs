@@ -182,17 +182,29 @@ fn put_back_an_image_from_a_wrong_time(runs: usize) {
 /// An image from before a longer period counts the runs ahead, until it hears of that epoch.
 #[test]
 fn an_image_that_has_gone_back_keeps_what_it_takes_from_then_on() {
+    give_inputs_to_an_image_that_runs_ahead(0);
+}
+
+#[test]
+#[should_panic(expected = "an input is dropped")]
+fn known_issue_it_keeps_what_it_took_before_it_went_back() {
+    give_inputs_to_an_image_that_runs_ahead(4000);
+}
+
+/// It takes one input while it is ahead, and another after.
+fn give_inputs_to_an_image_that_runs_ahead(while_ahead: u32) {
     let mut fleet = Fleet::new();
     let (image, keys) = (fleet.0[X].store.clone(), fleet.0[X].keys.clone());
     fleet.add(20);
     fleet.play(8);
     fleet.lose_store(X, &image, Lost);
     fleet.0[X].keys = keys;
-    fleet.mislead_to(14, |it| it.add(0));
+    fleet.mislead_to(14, |it| it.add(while_ahead.into()));
     let receipt = fleet.add(3);
     assert!(receipt.leap().is_some());
     // A commit proves only the dates of its own start.
     fleet.restart(X);
-    assert_eq!(fleet.play(3), 123);
+    let sum = 123 + u64::from(while_ahead);
+    assert_eq!(fleet.play(3), sum, "an input is dropped");
     assert!(fleet.is_counted(&receipt));
 }
