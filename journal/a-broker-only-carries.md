@@ -57,6 +57,7 @@ The bold cell is the price, and it lasts. Take two histories: key A is counted a
 - Retain As Published was first asked for only after a refusal. Mosquitto 2.0.11 keeps the options of a subscription that exists, so the bridge's replay still counted. It is now always asked for, and a session of an earlier release is subscribed anew, once.
 - Dates that were away were forgotten with their connection. Under 3.1.1 an overflow ends the connection, so it raised no alarm.
 - `unconfirmed` first took corrections of a closed season too, which no input can let through.
+- A gateway with a new state first dated its whole backlog to run 0, and a season's fault test had a sound correction refused. It now takes the `heard` of the last gateway's date, as 0.14.0 did. An old or missing one only dates a correction earlier.
 - A sender's date has only the run that the clock is sure of, so at an old image a new key ended `unknown`. A date now names the process that gave it, which would have the key.
 
 ## What is left
@@ -72,3 +73,9 @@ In each row the gateway gets the same packets at the same times in both historie
 Under MQTT 3.1.1 a client cannot limit a message's length or widen its window, so a huge message takes as much memory, and a burst beyond the broker's queue is lost under an alarm.
 
 A queue that was never sent [still ends `unknown`](bugs/an-unsent-queue-ended-unknown.md) if runs count the rover while the gateway is off, and the log is then lost.
+
+## A spare's gateway
+
+With the only gateway's rover dead for 45 runs, its spare never published the first 15. A rover with no store sought only the last 32 results, since it could not know what it had missed. Its row can: it names the last run that counted the id. A rover now seeks all since then, up to the usual 768. A wiped rover that was not away seeks no more than before, so nobody waits longer behind it. `a_spare_learns_all_that_its_id_has_missed` plays that with and without a fence.
+
+An input that the dead gateway had answered `queued` was on no other disk. The spare's gateway raises an alarm, which names it if it had a number, and its sender's repeat or next total brings it.

@@ -30,7 +30,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_a_queue_that_overflowed_…`, `…_that_lost_its_oldest_…`, `test_a_broker_that_went_back_…`, `test_known_issue_a_list_that_denies_…` | [The probes are gone](a-broker-only-carries.md). `test_numbers_show_what_a_broker_has_lost` plays the four losses with a sender's numbers | It also mends each loss and checks the sum. **With no numbers they raise no alarm now,** but for a queue of the usual length |
 | `test_a_session_that_had_no_probes_…`, `test_a_gateway_does_without_its_probes`, `test_known_issue_a_burst_…`, two unit tests of `keys.rs` | Removed with the probes and the pages. The burst's loss is the broker's | `…_without_its_date_…`, `test_a_burst_beyond_the_queue_…` and `test_a_bare_key_counts_once_…` |
 | `test_a_backup_sends_nothing_until_…`, `test_a_refusal_outlasts_the_state` | The broker keeps no refusal. A backup's correction ends `unconfirmed` | The sum is asserted as before. **A sender that repeats a refused correction at an empty state now has it judged afresh,** as at a station |
-| Six tests of a lost gateway state in `test_gateway_state.py` | Their repeats carry the sender's date, which the broker's keys stood in for | The same fates and sums. `test_a_bare_key_counts_once_…` has the repeats with no date |
+| Five tests of a lost gateway state in `test_gateway_state.py` | Their repeats carry the sender's date, which the broker's keys stood in for | The same fates and sums. `test_a_bare_key_counts_once_…` has the repeats with no date |
 | `test_a_message_counts_once_…` | An input that was retained before the first gateway is refused, and sent again | The same sums |
 | `test_what_a_reloaded_access_list_…`, `test_an_idle_gateway_…` | A denied read shows at the next run, not within 3 s. An idle gateway must publish nothing at all | The first is later, the second stricter |
 | `test_python_hears_an_answer_that_has_no_room_…` | The broker's limit is 60 bytes more, for the message's `fleet` | The answer still has no room for its request |
@@ -39,3 +39,4 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `under_random_faults_no_run_is_undone_…`, again | One more run may carry an order after the run that `delivered` names | That is the run whose late receipts deliver it. Only holders of the named run or an earlier one count. It is looser by that one run |
 | `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |
+| A season's bare MQTT client | Its repeats carry the date or the `given`, as the manual says, and it repeats an `unknown` that is not final | The judge is unchanged. `test_a_bare_key_counts_once_…` has the repeats with no date |

@@ -36,6 +36,8 @@ class Request:
     # What a new process goes on with.
     receipts: list[str] = field(default_factory=list)
     given: int | None = None
+    # What the gateway had last published when it was first sent by MQTT.
+    resend: Line | None = None
     # The latest answer, and whether the latest asking has had a final one.
     answer: Line = field(default_factory=dict)
     is_over: bool = False
@@ -73,7 +75,7 @@ class Requests:
             # Some come while the clock is held, and some while it goes.
             await asyncio.sleep(draw.choice((0, draw.random() / 4)))
             if request.way == "mqtt":
-                self.camp.publish(request.station, request.kind, request.body)
+                self.publish(request)
             elif request.station not in site.retired:
                 await self.attempt(request, draw)
             for _ in range(6 if request.way == "mqtt" else 1):
@@ -81,6 +83,14 @@ class Requests:
                     await site.stepped.wait()
             if request.way in LOCAL and request.kind == "input" and draw.random() < 0.3:
                 request.way = draw.choice(LOCAL)
+
+    def publish(self, request: Request) -> None:
+        """Every sending after the first carries what that one knew."""
+        given = {"given": request.given} if request.given is not None else {}
+        first = given if request.kind == "order" else request.resend or {}
+        was_sent = self.camp.publish(request.station, request.kind, request.body | first)
+        if was_sent and request.resend is None:
+            request.resend = self.camp.dates.get(request.station, {})
 
     async def attempt(self, request: Request, draw: random.Random) -> None:
         """One process of a client."""
@@ -139,7 +149,12 @@ class Requests:
         return [self.site.program, *words, "--json", patience]
 
     def hear_gateway(self, answer: Line) -> None:
-        self.hear(self.all[answer["key"]], answer, "mqtt", None)
+        request = self.all[answer["key"]]
+        # These two ask for a repeat.
+        if answer["final"] or answer.get("error") not in ("undated", "unconfirmed"):
+            self.hear(request, answer, "mqtt", None)
+        elif request.way == "mqtt":
+            self.publish(request)
 
     def hear(self, request: Request, answer: Line, way: str, attempt: float | None) -> None:
         told = {it: answer[it] for it in TOLD if it in answer}

@@ -393,10 +393,9 @@ def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp.new_season(4)
     camp.play(4)
     camp.run(f"submit {ROVER} --add 100")
-    crew.wait(f"{OWN}/runs/5")
+    until(lambda: '"heard":"6' in crew.texts(DATE)[-1])
     camp.kill("gateway")
-    date = json.loads(crew.texts(DATE)[-1])["resend"]["date"]
-    crew.send("input", json.dumps({"add": -30, "key": "fix", "date": date}))
+    crew.send("input", '{"add": -30, "key": "fix"}')
     camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
     assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
 

@@ -335,3 +335,58 @@ def test_a_sender_with_no_notes_sets_two_readings_before_a_run(
         until(lambda: attempt(line, set_newer) or '"newer"' in str(crew.texts(FATE)))
     with pytest.warns(match="cannot note"):
         assert last_word(camp, set_newer) == "counted"
+
+
+def replace_rover_0(camp: Camp) -> Json:
+    change: Json = json.loads(camp.run("fleet replace fleet id:0 --via fleet/station-1 --json"))
+    return change
+
+
+def start_the_spare(camp: Camp, change: Json) -> None:
+    camp.kill("gateway", "0")
+    camp.play(max(0, change["first_run"] - 1 - camp.last_run))
+    Path("fleet/station-0").rename("replaced")
+    Path("fleet/station-0").symlink_to(Path(change["folders"][0]).resolve())
+    camp.stations(0)
+    connect(camp)
+
+
+def test_an_input_that_was_told_shut_out_counts_at_the_spare(camp: Camp, crew: Subscriber) -> None:
+    assert last_word(camp, lambda it: it.add(100, key="earlier")) == "counted"
+    change, line = replace_rover_0(camp), camp.subscribe()
+    camp.play(change["first_run"] - 1 - camp.last_run)
+    assert until(lambda: attempt(line, lambda it: it.add(5, key="k"))) == "shut-out"
+    start_the_spare(camp, change)
+    assert last_word(camp, lambda it: it.add(5, key="k")) == "counted"
+    assert camp.play()["sum"] == 105
+
+
+def test_a_stray_s_correction_takes_nothing_from_the_spare_s_season(
+    camp: Camp, crew: Subscriber
+) -> None:
+    assert last_word(camp, lambda it: it.add(100, key="typo")) == "counted"
+    camp.run("steer air cut 0")
+    camp.run("fleet season fleet --via fleet/station-1")
+    camp.play(8)
+    crew.wait(f"{OWN}/runs/{camp.last_run}")
+    line = camp.subscribe()
+    until(
+        lambda: attempt(line, lambda it: it.add(-30, key="fix")) or '"fix"' in str(crew.texts(FATE))
+    )
+    start_the_spare(camp, replace_rover_0(camp))
+    camp.run("steer air heal")
+    assert last_word(camp, lambda it: it.add(40, key="new")) == "counted"
+    assert last_word(camp, lambda it: it.add(-30, key="fix")) == "superseded"
+
+
+def test_an_order_that_was_withdrawn_too_late_is_delivered(camp: Camp, crew: Subscriber) -> None:
+    def order(gateway: Gateway) -> Json:
+        return gateway.order("North", to=2, key="north")
+
+    line = camp.subscribe()
+    until(lambda: attempt(line, order) or "waiting" in str(crew.texts(FATE)))
+    stop_gateway(camp, crew)
+    camp.play()
+    camp.run("order fleet/station-0 --withdraw --key north")
+    connect(camp)
+    assert last_word(camp, order) == "delivered"

@@ -46,7 +46,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         Vec::new()
     }
 
-    /// Tells it the first run that the station has a record of, committed or not.
+    /// Has it seek the results from `run` on, unless it already seeks earlier ones.
     fn seek_from(&mut self, _run: Run) {}
 
     /// Tells it which numbers were no runs: before its first run, and when that changes.

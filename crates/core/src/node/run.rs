@@ -42,6 +42,9 @@ impl Node {
                 self.account.skip(run);
             }
         } else if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
+            // New hardware seeks all that its id has missed, which only its row can tell.
+            let last_counted = log.gaps.last().and_then(|it| it.row.run);
+            last_counted.inspect(|&it| carrier.seek_from(it + 1));
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.

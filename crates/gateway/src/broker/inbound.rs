@@ -35,6 +35,7 @@ impl Session<'_> {
             self.gateway.ask_the_time()?;
             self.dating.idle_tries = 0;
         }
+        self.recall_heard(&messages);
         let newest = self.results.newest.as_ref();
         let reading = (*self.gateway.reading()).or(newest.and_then(Reading::at_start_of));
         let mut batch = Batch::new(self.fleet_id.clone(), self.now(), reading);

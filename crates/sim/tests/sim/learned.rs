@@ -99,6 +99,23 @@ fn a_wiped_station_learns_recent_runs_from_neighbours_that_restarted() {
 }
 
 #[test]
+fn a_spare_learns_all_that_its_id_has_missed() {
+    for mut sim in [fleet(12, "census"), camp()] {
+        play_runs(&mut sim, 2);
+        let first = sim.next_block().0;
+        miss(&mut sim, 0..1, LEARNABLE_RUNS + 15);
+        sim[0].store = MemoryStore::default();
+        sim.restart(0).unwrap();
+        play_runs(&mut sim, 12);
+        for run in first..first + LEARNABLE_RUNS + 15 {
+            let decision = committed(&sim, 7, run).expect("the majority commits");
+            assert_eq!(learned(&sim, 0, run), Some(decision), "run {run}");
+        }
+        assert_eq!(learned(&sim, 0, first - 1), None);
+    }
+}
+
+#[test]
 fn stations_learn_from_each_other_with_no_quorum_in_reach() {
     let mut sim = fleet(12, "census");
     sim.pause(0);

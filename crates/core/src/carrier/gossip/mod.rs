@@ -83,7 +83,7 @@ impl Carrier for Gossiper {
     }
 
     fn seek_from(&mut self, run: Run) {
-        self.catch_up.first_run = Some(run);
+        self.catch_up.first_run = Some(self.catch_up.first_run.map_or(run, |it| it.min(run)));
     }
 
     fn hold_numbering(&mut self, numbering: &crate::Numbering) {

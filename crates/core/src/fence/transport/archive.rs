@@ -24,8 +24,8 @@ pub(super) struct Archive {
     decisions: BTreeMap<Run, Option<PackedDecision>>,
     /// Each with the runs in which it was asked for in vain.
     sought: BTreeMap<Run, u8>,
-    /// The first of which its store has a record.
-    pub first_run: Option<Run>,
+    /// The first of which its store has a record, or that its id has missed.
+    first_run: Option<Run>,
     /// The first of the epoch.
     pub epoch_from: Run,
     now: Option<Run>,
@@ -84,6 +84,14 @@ impl Archive {
         self.numbering = numbering.clone();
         self.sought.retain(|&run, _| !numbering.skips(run));
         self.now.take().inspect(|&now| self.seek(now));
+    }
+
+    /// Seeks from `run` on, unless it already seeks earlier ones.
+    pub fn seek_from(&mut self, run: Run) {
+        if self.first_run.is_none_or(|it| run < it) {
+            self.first_run = Some(run);
+            self.now.take().inspect(|&now| self.seek(now));
+        }
     }
 
     /// A new or wiped rover seeks only those that it is owed at its start, and any later.

@@ -156,7 +156,7 @@ impl Carrier for Fenced {
 
     fn seek_from(&mut self, run: Run) {
         if let Some(member) = &mut self.member {
-            member.archive.first_run = Some(run);
+            member.archive.seek_from(run);
         }
     }
 
