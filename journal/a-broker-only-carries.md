@@ -50,6 +50,8 @@ The bold cell is the price, and it lasts. Take two histories: key A is counted a
 
 **State is said again** whenever a topic of the gateway's own brings anything but its last word. An old `cursor` also publishes the runs behind it again.
 
+**`online`** follows the station, with 5 s for an answer. A power cut that takes the broker too leaves no will, so `true` expires unless it is renewed.
+
 **The Python client** asks for a date and waits for a fresh one, since a retained one can be any age. It sends a correction only with a date from before its first call, which it notes by the time of day. The gateway saves its dates with their ages, and keeps the first of the season.
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 # A broker dropped inputs in silence
 
+The mechanism of this fix [was replaced](../a-broker-only-carries.md) in 0.15.0.
+
 **Found by** an independent test of the gateway against Mosquitto.
 
 **How it showed.** Of 3,000 inputs that were published at once, with the gateway up, about 1,040 counted. The broker had acknowledged them all, and there was no alarm.

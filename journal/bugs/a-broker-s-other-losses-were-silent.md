@@ -1,5 +1,7 @@
 # A broker had more ways to lose inputs in silence
 
+The mechanism of this fix [was replaced](../a-broker-only-carries.md) in 0.15.0.
+
 **Found by** an independent test of the gateway's fixes against Mosquitto, and by the author of [the first fix](a-broker-dropped-inputs-in-silence.md).
 
 **How it showed.** The broker acknowledged an input, the gateway never got it, and there was no alarm.

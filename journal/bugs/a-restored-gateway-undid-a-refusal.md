@@ -1,5 +1,7 @@
 # A restored gateway counted a correction that it had refused
 
+The mechanism of this fix [was replaced](../a-broker-only-carries.md) in 0.15.0.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A gateway's state was backed up with a mistyped −400 queued. The station refused that for good, and its sender sent −40 under a new key. The tally grew, and the state was put back. The −400 then fitted, and counted.

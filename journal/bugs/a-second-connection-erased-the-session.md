@@ -1,5 +1,7 @@
 # A second connection erased the gateway's session
 
+The mechanism of this fix [was replaced](../a-broker-only-carries.md) in 0.15.0.
+
 **Found by** an independent test of the fixes to the gateway. No release had it.
 
 **How it showed.** At a Mosquitto with `use_username_as_clientid true`, inputs worth 530 gave a sum of 4, with no alarm. At any broker, a gateway that came back from a power cut within 45 s raised a false alarm of loss.

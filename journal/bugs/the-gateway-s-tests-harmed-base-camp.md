@@ -1,5 +1,7 @@
 # The gateway's test messages harmed base camp
 
+The mechanism of this fix [was replaced](../a-broker-only-carries.md) in 0.15.0.
+
 **Found by** an independent test of the fixes to the gateway. No release had it.
 
 **How it showed.** In three ways, each at a broker that was set up by the manual of 0.11.0:

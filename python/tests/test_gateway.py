@@ -6,10 +6,14 @@ import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import FATE, HOST, OWN, PORT, Camp, until
+from paho.mqtt.client import MQTTv5
+from paho.mqtt.subscribe import simple
 from quiet_mesh import Refused, Sender, Station
 from quiet_mesh.mqtt import Gateway
 
@@ -79,6 +83,17 @@ def test_a_gateway_is_online_only_while_its_rover_answers(camp: Camp, fault: int
     camp.kill("0")
     camp.stations(0)
     await_online("true")
+
+
+def test_online_expires_unless_it_is_renewed(camp: Camp) -> None:
+    """A broker that crashes with its gateway publishes no will, and may have saved `true`."""
+    camp.broker()
+    heard = camp.subscribe()
+    camp.gateway()
+    for count in [1, 2]:
+        until(partial(lambda it: heard.texts(f"{OWN}/online") == ["true"] * it, count))
+        it: Any = simple(f"quiet-mesh/{OWN}/online", hostname=HOST, port=PORT, protocol=MQTTv5)
+        assert it.retain and 100 < it.properties.MessageExpiryInterval <= 150
 
 
 def test_a_broker_that_comes_back_empty_or_old_gets_every_result(camp: Camp) -> None:

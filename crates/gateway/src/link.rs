@@ -27,6 +27,11 @@ const RETEST: Duration = Duration::from_secs(3);
 /// The same for a limit on length that it does not announce. Each try costs the connection.
 const RETEST_LIMIT: Duration = Duration::from_secs(60);
 
+/// A broker that has crashed publishes no will, and may come back with `online` still true. So that word
+/// expires unless it is renewed.
+const ONLINE_EXPIRY_S: u32 = 150;
+const ONLINE_RENEWAL: Duration = Duration::from_secs(60);
+
 /// So many messages in a row may have filled what the broker buffers for a connection.
 const FLOOD: usize = 200;
 
@@ -42,6 +47,9 @@ pub(crate) struct Link<'a> {
     /// Whether the broker had kept the gateway's subscriptions.
     pub has_session: bool,
     max_packet_bytes: usize,
+    /// The topic `online`, and when it was last said to be true, unless it has since been false.
+    online: String,
+    online_at: Option<Instant>,
     pub inbox: Vec<Message>,
     /// The id of the last message, and how many have had consecutive ones.
     streak: (u16, usize),
@@ -78,6 +86,8 @@ impl<'a> Link<'a> {
             wire,
             has_session: terms.has_session,
             max_packet_bytes: terms.max_packet_bytes.map_or(usize::MAX, |it| it as usize),
+            online: online.to_owned(),
+            online_at: None,
             inbox: Vec::new(),
             streak: (0, 0),
             has_gap: false,
@@ -95,14 +105,14 @@ impl<'a> Link<'a> {
 
     /// The backlog may crowd out the first answers, so it asks until one comes. It asks to leave `online`,
     /// which it does not need queued.
-    pub fn await_answer(&mut self, online: &str) -> Result<()> {
+    pub fn await_answer(&mut self) -> Result<()> {
         let began = Instant::now();
         while !self.has_answered {
             ensure!(
                 began.elapsed() < PATIENCE || self.inbox.len() >= FLOOD,
                 "it does not answer"
             );
-            self.wire.unsubscribe(online);
+            self.wire.unsubscribe(&self.online);
             self.listen(RETEST, |it| it.has_answered)?;
         }
         self.inbox.iter_mut().for_each(|it| it.was_queued = true);
@@ -182,9 +192,34 @@ impl<'a> Link<'a> {
         self.wait_until("it acknowledges nothing", |it| {
             it.unacknowledged.len() < WINDOW
         })?;
-        self.wire.publish(&sent.0, retain, sent.1.clone());
+        let (topic, payload) = (&sent.0, sent.1.clone());
+        let is_online = *topic == self.online && payload == b"true";
+        if *topic == self.online {
+            self.online_at = is_online.then(Instant::now);
+        }
+        match is_online {
+            true => (self.wire).publish_expiring(topic, payload, QoS::AtLeastOnce, ONLINE_EXPIRY_S),
+            false => self.wire.publish(topic, retain, payload),
+        }
         self.unacknowledged.push_back(sent);
         Ok(())
+    }
+
+    /// At QoS 0, it fills no absent subscriber's queue.
+    pub fn renew_online(&mut self) {
+        if let Some(at) = self
+            .online_at
+            .as_mut()
+            .filter(|it| it.elapsed() > ONLINE_RENEWAL)
+        {
+            *at = Instant::now();
+            (self.wire).publish_expiring(
+                &self.online,
+                b"true".into(),
+                QoS::AtMostOnce,
+                ONLINE_EXPIRY_S,
+            );
+        }
     }
 
     /// Returns once each message has come back, or is taken to be dropped.

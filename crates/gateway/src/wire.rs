@@ -252,6 +252,24 @@ impl Wire {
         }
     }
 
+    /// Has the broker retain a message for only so many `seconds`. Under 3.1.1 it stays.
+    pub fn publish_expiring(&self, topic: &str, payload: Vec<u8>, qos: QoS, seconds: u32) {
+        let properties = packet5::PublishProperties {
+            message_expiry_interval: Some(seconds),
+            ..Default::default()
+        };
+        let qos_5 = match qos {
+            QoS::AtMostOnce => bytes5::QoS::AtMostOnce,
+            _ => bytes5::QoS::AtLeastOnce,
+        };
+        match &self.client {
+            Client::New(it) => {
+                drop(it.publish_with_properties(topic, qos_5, true, payload, properties))
+            }
+            Client::Old(it) => drop(it.publish(topic, qos, true, payload)),
+        }
+    }
+
     pub fn subscribe(&self, topic: &str, qos: QoS) {
         match (&self.client, qos) {
             (Client::New(it), QoS::AtMostOnce) => {

@@ -125,7 +125,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         said_again_at: None,
         view_edition: None,
     };
-    session.link.await_answer(&session.topic("online"))?;
+    session.link.await_answer()?;
     match (session.link.has_session, heard.is_some()) {
         (false, true) => gateway.note_loss(Loss::Session)?,
         (true, false) => gateway.note_loss(Loss::State)?,
@@ -167,6 +167,7 @@ impl Session<'_> {
             let is_behind =
                 self.publish_fates()? | self.publish_results()? | self.publish_runs()?;
             self.publish_state()?;
+            self.link.renew_online();
             self.link.retest()?;
             self.link.confirm()?;
             self.check_for_gap()?;
