@@ -62,6 +62,15 @@ The bold cell is the price, and it lasts. Take two histories: key A is counted a
 - A gateway with a new state first dated its whole backlog to run 0, and a season's fault test had a sound correction refused. It now takes the `heard` of the last gateway's date, as 0.14.0 did. An old or missing one only dates a correction earlier.
 - A sender's date has only the run that the clock is sure of, so at an old image a new key ended `unknown`. A date now names the process that gave it, which would have the key.
 
+An independent test then found four more.
+
+| Find | Mend |
+|---|---|
+| The gateway followed a total by sending it again, which undid a correction that came after it | It sends one again only while the tally holds it, or the log has taken no key since. Totals and corrections share one queue |
+| 10,499 totals filled the queue of a rover that was cut off, and an order got `busy` | A total that two greater ones follow is dropped |
+| A paused gateway vouched for a key that another had counted meanwhile | After 3 s with no look at its station it compares again. Doing so for each gap would leave a gateway in doubt for good if the log went within a poll of a commit. So a key of `submit` that a run counts within that poll is not known, which takes a virtual clock |
+| A retained correction that had been refused counted at a new state | A retained correction is refused, whatever its `fleet` |
+
 ## What is left
 
 In each row the gateway gets the same packets at the same times in both histories. A field in the message closes it. The Python client sends the last two, and needs no number since it repeats until it is answered.

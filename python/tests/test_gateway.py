@@ -92,7 +92,8 @@ def test_online_expires_unless_it_is_renewed(camp: Camp) -> None:
     camp.gateway()
     for count in [1, 2]:
         until(partial(lambda it: heard.texts(f"{OWN}/online") == ["true"] * it, count))
-        it: Any = simple(f"quiet-mesh/{OWN}/online", hostname=HOST, port=PORT, protocol=MQTTv5)
+        read: Any = simple
+        it = read(f"quiet-mesh/{OWN}/online", hostname=HOST, port=PORT, protocol=MQTTv5)
         assert it.retain and 100 < it.properties.MessageExpiryInterval <= 150
 
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -227,6 +228,75 @@ def test_a_lost_state_costs_no_input_that_came_after_the_log_s_gap(
     camp.gateway()
     crew.send("input", json.dumps(body | {"key": "a"} | resend))
     assert last_word(camp, crew, "a") == "counted"
+
+
+def test_a_gateway_that_was_paused_doubts_what_another_may_have_taken(
+    camp: Camp, crew: Subscriber
+) -> None:
+    send(crew, "tick", "waiting", add=0)
+    camp.processes["gateway"].send_signal(signal.SIGSTOP)
+    camp.run(f"submit {ROVER} --add 5 --key a")
+    camp.play(2)
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.play(3)
+    time.sleep(3)
+    camp.processes["gateway"].send_signal(signal.SIGCONT)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    assert last_word(camp, crew, "a") == "undated" and camp.play()["sum"] == 5
+
+
+@pytest.mark.parametrize("total_is", ["waiting", "in a backup", "lost with the log"])
+def test_a_total_undoes_no_correction_that_followed_it(
+    camp: Camp, crew: Subscriber, total_is: str
+) -> None:
+    crew.send("input", '{"total": 1000}')
+    crew.wait(FATE, kind="total", fate="waiting")
+    if total_is == "in a backup":
+        camp.kill("gateway")
+        shutil.copytree(ROVER / "gateway", "backup")
+        camp.gateway()
+        until(lambda: camp.play() and '"counted":1000' in str(crew.texts(FATE)))
+    elif total_is == "lost with the log":
+        camp.wipe_rover_0()
+        camp.stations(0)
+        until(lambda: camp.play() and '"counted":1000' in str(crew.texts(FATE)))
+    send(crew, "fix", "waiting", add=-900)
+    assert last_word(camp, crew, "fix") == "counted"
+    if total_is == "in a backup":
+        camp.kill("gateway")
+        camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
+    if total_is != "lost with the log":
+        crew.wait(FATE, kind="total", error="unconfirmed")
+    assert camp.play(2)["sum"] == 100
+
+
+def test_only_the_latest_totals_wait(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    for total in [*range(1, 200), 1000]:
+        crew.send("input", json.dumps({"total": total}))
+    send(crew, "fix", "queued", add=-900)
+    for total in range(101, 151):
+        crew.send("input", json.dumps({"total": total}))
+    crew.wait(FATE, request={"total": 150, "season": 0, "field": "tally"})
+    url = camp.logged("gateway", r"http://\S+/")
+    assert "_open_requests 5\n" in camp.get(f"{url}metrics")
+    camp.stations(0)
+    until(lambda: camp.play() and '"counted":150' in str(crew.texts(FATE)))
+    assert camp.play(2)["sum"] == 150
+
+
+def test_a_retained_correction_is_no_repeat_of_one_that_was_refused(
+    camp: Camp, crew: Subscriber
+) -> None:
+    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+    crew.send("input", json.dumps({"add": -3, "key": "typo"} | resend), retain=True)
+    crew.wait(FATE, error="underflow")
+    send(crew, "more", "waiting", add=10)
+    camp.kill("gateway")
+    camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
+    crew.wait(FATE, key="typo", error="retained")
+    assert camp.play()["sum"] == 10
 
 
 def test_a_gateway_whose_file_is_replaced_takes_no_input(camp: Camp, crew: Subscriber) -> None:

@@ -81,7 +81,7 @@ impl Batch {
                 refuse("other-fleet", "its `fleet` is not this gateway's", true)
             }
             Some(first) if first.body == request.body => {
-                let mended = first.mended_by(&request, self.reading);
+                let mended = first.mended_by(&request, self.now, self.reading);
                 match mended.filter(|_| !origin.may_be_foreign) {
                     Some(mended) => {
                         self.push(mended);
@@ -90,12 +90,13 @@ impl Batch {
                     None => first.answer(),
                 }
             }
+            // A correction may have been refused, and a replay is no word of its sender's.
             _ if origin.may_be_foreign
-                && fleet.is_none()
+                && (fleet.is_none() || request.is_correction())
                 && (since.is_none() || first.is_some()) =>
             {
                 self.retained += 1;
-                let why = "the broker had retained this, perhaps for another fleet: if it is for this one, send it again with the `fleet` of keys/date";
+                let why = "the broker had retained this, perhaps for another fleet: if it is for this one, send it again with no retain flag, and with the `fleet` of keys/date";
                 refuse("retained", why, false)
             }
             Some(_) => refuse(

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_client::{Client, KeyPage, Status};
@@ -21,6 +22,9 @@ use crate::store::Store;
 use crate::{archive, old_keys};
 
 const COVERAGE: &str = "coverage";
+
+/// A gateway that has not looked at its station for so long was as good as off.
+const LAPSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Coverage {
@@ -43,6 +47,8 @@ impl Coverage {
 pub(crate) struct Keys {
     store: Arc<Store>,
     coverage: Mutex<Coverage>,
+    /// When the gateway last [tried](Self::note_try) to reach the station.
+    tried_at: Mutex<Instant>,
 }
 
 /// What the station's log has taken since the store last copied its keys.
@@ -82,7 +88,12 @@ impl Keys {
             }
         };
         let coverage = Mutex::new(coverage);
-        Ok(Keys { store, coverage })
+        let tried_at = Mutex::new(Instant::now());
+        Ok(Keys {
+            store,
+            coverage,
+            tried_at,
+        })
     }
 
     fn coverage(&self) -> MutexGuard<'_, Coverage> {
@@ -112,6 +123,14 @@ impl Keys {
         match request.kind {
             Kind::Input if old.is_none() => self.store.get(&name(&KeyPage::digest(&request.key))),
             _ => Ok(old),
+        }
+    }
+
+    /// The station has just answered, or failed to.
+    pub fn note_try(&self) {
+        let mut tried_at = self.tried_at.lock().expect("a panic ends the gateway");
+        if std::mem::replace(&mut *tried_at, Instant::now()).elapsed() > LAPSE {
+            self.coverage().is_compared = false;
         }
     }
 

@@ -84,12 +84,15 @@ impl Gateway {
 
     /// The station's status. At another station, the store's open inputs would count a second time.
     fn status(&self) -> Result<Status> {
-        self.heed(self.station.clone().with_timeout(HUNG).status()?)
+        let status = self.station.clone().with_timeout(HUNG).status();
+        self.keys.note_try();
+        self.heed(status?)
     }
 
     /// Brings [`Self::dates`] up to date, unless the station is slow to answer.
     fn ask_the_time(&self) -> Result<()> {
         let status = self.station.clone().with_timeout(GLANCE).status();
+        self.keys.note_try();
         status.map_or(Ok(()), |it| self.heed(it).map(drop))
     }
 
@@ -138,6 +141,9 @@ impl Gateway {
                 Ok(Err(error)) if error.is::<Fatal>() => return error,
                 Ok(Err(error)) => self.view().report(part, Some(error.to_string())),
                 Ok(Ok(())) => {}
+            }
+            if part == Part::Station {
+                self.keys.note_try();
             }
             thread::sleep(RETRY_PAUSE);
         }

@@ -292,8 +292,13 @@ impl Request {
         KeyPage::digest(&self.key)
     }
 
-    /// What takes its place if a `repeat` tells more than it did.
-    pub fn mended_by(&self, repeat: &Request, reading: Option<Reading>) -> Option<Request> {
+    /// What takes its place if a `repeat`, which comes `now`, tells more than it did.
+    pub fn mended_by(
+        &self,
+        repeat: &Request,
+        now: Stamp,
+        reading: Option<Reading>,
+    ) -> Option<Request> {
         let mut mended = self.clone();
         if let Some(arrival) = self.undated_at.filter(|_| repeat.is_dated(reading)) {
             // This gateway's own sendings came after its arrival.
@@ -303,7 +308,9 @@ impl Request {
                 mended.first.date.clone_from(&repeat.first.date);
             }
             mended.heed_sender();
-        } else if self.news["error"] != UNCONFIRMED && !(self.kind == Kind::Total && self.is_over) {
+        } else if self.kind == Kind::Total && self.is_over {
+            mended.since = Some(now);
+        } else if self.news["error"] != UNCONFIRMED {
             return None;
         }
         (mended.news, mended.is_over) = (json!({"fate": "queued"}), false);
@@ -403,6 +410,38 @@ impl Request {
         ahead.filter(is_open).map(Request::amount).sum::<i64>() + self.amount() >= 0
     }
 
+    pub fn total(&self) -> Option<&Total> {
+        match &self.body {
+            Body::Total(total) => Some(total),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a total that the station may have had before.
+    pub fn is_total_again(&self) -> bool {
+        self.kind == Kind::Total && (self.is_restored || !self.is_unsent())
+    }
+
+    /// Whether sending such a total again would undo no correction that has followed it. None if the station
+    /// cannot tell yet. A correction needs a key, so the station's keys show whether there can have been one.
+    pub fn undoes_nothing(&self, station: &Client) -> Result<Option<bool>, Error> {
+        let (total, status) = (self.total().expect("it is a total"), station.status()?);
+        let tally = (status.input.iter()).find(|it| Some(&it.field) == total.field.as_ref());
+        let is_held = tally.is_none_or(|it| it.value >= Some(total.total));
+        if status.season != total.season || is_held && !status.recovering {
+            return Ok(Some(true));
+        }
+        let keys = station.keys_since(self.since.unwrap_or_default(), None)?;
+        Ok((keys.whole)
+            .map(|is_whole| is_whole && keys.digests.is_empty() && keys.before.is_none()))
+    }
+
+    /// Ends such a total, unless its sender repeats it.
+    pub fn ask_for_total(&mut self) {
+        let why = "the tally is below this total, and may have been corrected since: send your latest total again, if it still holds";
+        self.end_unless_repeated(UNCONFIRMED, why);
+    }
+
     /// Ends it, unless its sender repeats it. One who was told of a refusal does not.
     pub fn ask_for_repeat(&mut self) {
         let why = "the station took other inputs while the gateway was off, and the gateway's state may be a backup: send this again, unless it has been refused";
@@ -420,7 +459,7 @@ impl Request {
         self.submission().and_then(|it| it.add).unwrap_or(0)
     }
 
-    fn field(&self) -> Option<&str> {
+    pub fn field(&self) -> Option<&str> {
         self.submission()?.field.as_deref()
     }
 

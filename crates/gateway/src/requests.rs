@@ -46,6 +46,35 @@ fn name(shelf: &str, request: &Request) -> String {
     format!("{shelf}/{}", json!([request.kind, request.key]))
 }
 
+/// The kind whose order it keeps. A total keeps its place among the corrections.
+fn lane(request: &Request) -> Kind {
+    match request.kind {
+        Kind::Total => Kind::Input,
+        kind => kind,
+    }
+}
+
+/// The places of the totals that two greater ones follow, with no correction between. The second is kept in
+/// case the greatest is refused.
+fn superseded_totals(open: &BTreeMap<u64, Request>) -> Vec<u64> {
+    let (mut greatest, mut places) = (BTreeMap::<_, [u32; 2]>::new(), Vec::new());
+    for request in open.values().rev().filter(|it| !it.is_over) {
+        if request.is_correction() {
+            greatest.retain(|&(field, _), _| field != request.field());
+        } else if let Some(total) = request.total() {
+            let two = greatest
+                .entry((total.field.as_deref(), total.season))
+                .or_default();
+            match total.total < two[0] {
+                true => places.push(request.place),
+                false => two[0] = total.total,
+            }
+            two.sort_unstable();
+        }
+    }
+    places
+}
+
 impl Requests {
     pub fn open(store: Arc<Store>) -> Result<Self> {
         let requests = Requests {
@@ -124,10 +153,18 @@ impl Requests {
             }
         }
         let taken = self.taken() + new.len() as u64;
-        let entries = new.iter().map(|it| (name("open", it), json!(it)));
-        (self.store).change(entries.chain([(TAKEN.into(), json!(taken))]))?;
-        self.taken.store(taken, Relaxed);
+        let mut changes = Vec::from_iter(new.iter().map(|it| (name("open", it), json!(it))));
         open.extend(new.into_iter().map(|it| (it.place, it)));
+        for place in superseded_totals(&open) {
+            changes.extend(
+                open.remove(&place)
+                    .map(|it| (name("open", &it), Value::Null)),
+            );
+        }
+        changes.push((TAKEN.into(), json!(taken)));
+        // A write that fails ends the gateway, which must send nothing that it has not saved.
+        self.store.change(changes).inspect_err(|_| open.clear())?;
+        self.taken.store(taken, Relaxed);
         Ok(())
     }
 
@@ -216,20 +253,24 @@ impl Requests {
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
         let (mut has_moved, mut first_sent, mut has_waited) = (false, None, Vec::new());
         for place in due {
-            let (was_unsent, kind) = {
-                let request = &self.lock()[&place];
-                (request.is_unsent(), request.kind)
+            // A total makes way for greater ones.
+            let Some((was_unsent, kind, is_late)) = self.lock().get(&place).map(|it| {
+                let is_late = it.is_unsent() && it.is_late_correction(status);
+                (it.is_unsent(), lane(it), is_late)
+            }) else {
+                continue;
             };
             // None overtakes one of its kind that the station has yet to take. A long queue takes
             // turns with the asking.
             let must_wait = was_unsent
                 && (held_up.contains(&kind)
                     || has_moved && first_sent.get_or_insert_with(Instant::now).elapsed() > PAUSE);
-            let is_late = was_unsent && self.lock()[&place].is_late_correction(status);
             if must_wait && !is_late {
                 continue;
             }
-            let mut request = self.lock()[&place].clone();
+            let Some(mut request) = self.lock().get(&place).cloned() else {
+                continue;
+            };
             let mut saved = request.clone();
             // What covers it may be counted before its turn comes.
             if is_late {
@@ -241,6 +282,20 @@ impl Requests {
                 held_up.extend((!must_wait).then_some(kind));
                 changed.extend((request != saved).then_some(request));
                 continue;
+            }
+            if request.is_total_again() {
+                match request.undoes_nothing(&gateway.station)? {
+                    Some(true) => {}
+                    Some(false) => {
+                        request.ask_for_total();
+                        changed.push(request);
+                        continue;
+                    }
+                    None => {
+                        held_up.extend(was_unsent.then_some(kind));
+                        continue;
+                    }
+                }
             }
             if self.yields(&request) {
                 continue;
@@ -283,9 +338,9 @@ impl Requests {
             trouble = error.or(trouble);
             // A lost correction waits for the input that it corrects, which may come after it.
             let awaits_input = request.is_correction() && request.is_lost();
-            // Totals can come in any order.
-            if request.is_unsent() && !request.is_over && !awaits_input && kind != Kind::Total {
-                held_up.push(request.kind);
+            let awaits_season = request.total().is_some_and(|it| it.season > status.season);
+            if request.is_unsent() && !request.is_over && !awaits_input && !awaits_season {
+                held_up.push(kind);
             }
             changed.extend((request != saved).then_some(request));
             if !matches!(trouble, None | Some(Error::Refused(_))) {

@@ -157,6 +157,10 @@ impl Session<'_> {
         self.dating.is_due = true;
         self.greet()?;
         self.gateway.ask_the_time()?;
+        // It has then mostly caught up, and says so, before its first result.
+        self.take_messages()?;
+        let date = self.topic(date::TOPIC);
+        (self.link).listen(IDLE * 10, |it| it.inbox.iter().any(|it| it.topic == date))?;
         while !self.link.is_mended {
             self.take_messages()?;
             let has_caught_up = !self.dating.is_catching_up();

@@ -95,6 +95,7 @@ impl Session<'_> {
         };
         let news = open.values().filter(is_new);
         let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
+        self.answered.retain(|place, _| open.contains_key(place));
         drop(open);
         let is_behind = news.len() == BATCH;
         // A reading that is sent after this answer must be dated after it.
