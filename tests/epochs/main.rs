@@ -1,6 +1,7 @@
 //! Keys and epochs in a fleet of real station processes.
 
 mod advice;
+mod breaks;
 #[path = "../common/mod.rs"]
 mod common;
 mod erasure;

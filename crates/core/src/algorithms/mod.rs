@@ -19,7 +19,7 @@ use serde_json::Value;
 
 pub use self::catalog::Catalog;
 pub use self::census::Census;
-pub(crate) use self::census::{CENSUS, FOLLOWS, RELAYS_DOWN, TALLY_FIELD, term_field};
+pub(crate) use self::census::{CENSUS, RELAYS_DOWN, TALLY_FIELD, term_field};
 pub use self::field::{Field, FieldKind, MAX_FIELDS};
 pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
 pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES, ORDERS};

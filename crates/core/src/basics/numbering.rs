@@ -1,4 +1,5 @@
-//! Which numbers were runs. A new epoch may skip some, so a difference of two numbers counts no runs.
+//! Which numbers were runs. Up to release 0.14.0 a new period skipped some, so in a fleet's past a difference
+//! of two numbers counts no runs.
 
 use alloc::vec::Vec;
 use core::ops::Range;

@@ -9,9 +9,10 @@ use super::carriers::carrier_of;
 use crate::account::Account;
 use crate::chain::Header;
 use crate::snapshot::decision::PackedDecision;
+use crate::storage::store::load;
 use crate::{
-    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, RunCount, StationId, Store, StoreError,
-    Time,
+    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Numbering, Run, RunCount, StationId, Store,
+    StoreError, Time,
 };
 
 /// The decisions that a station passes on to those who missed them.
@@ -59,6 +60,17 @@ impl Recent {
     }
 }
 
+impl Numbering {
+    /// That which a release up to 0.14.0 has left in a `store`. The last skip may be one that no run had
+    /// borne out yet, and its numbers then count as runs.
+    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        let (mut numbering, unproven): (Numbering, Option<Range<Run>>) =
+            load(store, crate::Record::Skips)?.unwrap_or_default();
+        unproven.inspect(|it| numbering.forget_from(it.start));
+        Ok(numbering)
+    }
+}
+
 /// [`Node::taken_back_from`], for station `id` while it is stopped.
 pub fn taken_back_from(
     fleet: Arc<Fleet>,
@@ -69,20 +81,23 @@ pub fn taken_back_from(
 }
 
 impl Node {
+    /// The numbers that no run had.
+    pub fn numbering(&self) -> &Numbering {
+        &self.numbering
+    }
+
     /// The recent decisions that are not saved yet. A driver may [read](Recent::read) the others
     /// away from its node.
     pub fn recent(&self) -> Recent {
         let latest = self.account.saved_at().and_then(Time::run);
-        let (sure, likely) = (self.numbering(), self.skips.likely());
+        let numbering = &self.numbering;
         let runs = latest.into_iter().flat_map(|run| {
-            let [first, first_likely] = [sure, &likely].map(|it| it.back(run, RunCount(KEPT_RUNS)));
             // The saved time may be a wrong clock's, from which the station is about to go back.
             let heard = self.heard_run().unwrap_or(0);
-            let before =
-                sure.back(heard, RunCount(KEPT_RUNS))..first_likely.min(first).min(heard + 1);
-            (sure.stretches(before))
-                .chain(likely.stretches(first_likely..first))
-                .chain(sure.stretches(first..run + 1))
+            let [first_heard, first] =
+                [heard, run].map(|it| numbering.back(it, RunCount(KEPT_RUNS)));
+            (numbering.stretches(first_heard..first.min(heard + 1)))
+                .chain(numbering.stretches(first..run + 1))
         });
         Recent {
             runs: runs.collect(),
@@ -112,7 +127,6 @@ impl Node {
         // An epoch that arrives late ends the run under way.
         self.close();
         self.account.succeed(next.clone(), salt)?;
-        self.note_skip(next.link());
         let measured = self.measured();
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
@@ -139,7 +153,7 @@ impl Node {
             worked: _,
             unproven: _,
             endorsed: _,
-            skips: _,
+            numbering: _,
             asks: _,
             last_commits: _,
             ended_before_boot: _,
@@ -230,7 +244,7 @@ impl Node {
             carrier: _,
             discards: _,
             playing: _,
-            skips: _,
+            numbering: _,
             // It has the time of each run, and keeps those of a wrong clock.
             endorsed: _,
             // No clock moves these.
@@ -265,7 +279,7 @@ impl Node {
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {
         if let Some(carrier) = &mut self.carrier {
             carrier.hold_snapshot(self.account.snapshot.clone());
-            carrier.hold_numbering(&self.skips.sure);
+            carrier.hold_numbering(&self.numbering);
             carrier.hold_asks(&self.asks);
             recent.first.inspect(|&it| carrier.seek_from(it));
             recent.decisions.sort_by_key(|it| it.0);

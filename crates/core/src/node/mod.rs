@@ -4,7 +4,6 @@ mod clients;
 pub(crate) mod epochs;
 pub(crate) mod host;
 mod run;
-mod skips;
 pub(crate) mod standby_carrier;
 pub(crate) mod status;
 pub(crate) mod work;
@@ -30,7 +29,8 @@ use crate::storage::saver::{After, Prepared, Save};
 use crate::storage::store::load;
 use crate::storage::unproven::Unproven;
 use crate::{
-    Fleet, Keys, Outcome, Received, Record, Run, Slot, StationId, Store, StoreError, Time, Write,
+    Fleet, Keys, Numbering, Outcome, Received, Record, Run, Slot, StationId, Store, StoreError,
+    Time, Write,
 };
 
 /// How a station came to be running.
@@ -80,7 +80,7 @@ pub struct Node {
     worked: Option<Worked>,
     unproven: Unproven,
     endorsed: Endorsements,
-    skips: skips::Skips,
+    numbering: Numbering,
     /// [`Record::Asks`].
     asks: Vec<Range<Run>>,
     /// Those of the last two proposals which the station has seen decided since it started, newest first.
@@ -143,7 +143,7 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             endorsed: Endorsements::load(store)?,
-            skips: load(store, Record::Skips)?.unwrap_or_default(),
+            numbering: Numbering::load(store)?,
             asks: load(store, Record::Asks)?.unwrap_or_default(),
             last_commits: [None; 2],
             ended_before_boot: None,

@@ -4,7 +4,6 @@ use alloc::sync::Arc;
 
 use super::{Event, Node, Worked};
 use crate::account::Decided;
-use crate::algorithms::FOLLOWS;
 use crate::snapshot::Proposal;
 use crate::snapshot::decision::PackedDecision;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
@@ -35,7 +34,7 @@ impl Node {
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
             || under_way_at_boot && slot >= self.fleet.timing().cutoff_slot;
-        // An epoch's clock begins at the deadline of the number before its first run, which may be skipped.
+        // An epoch's clock begins at the deadline of the number before its first run.
         let plays = !may_have_outcome && run >= self.fleet.link().start.run;
         if plays && !self.fleet.plays(run) {
             if self.fleet.is_rover(self.id) {
@@ -135,7 +134,6 @@ impl Node {
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
                 self.prove(proposal);
-                proposal.follows().inspect(|&it| self.prove_skip(run, it));
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
                 } else {
@@ -199,7 +197,6 @@ impl Node {
 
     pub(super) fn learn(&mut self, run: Run, decision: Decision) {
         self.unproven.forget(run);
-        (decision.result[FOLLOWS].as_u64()).inspect(|&it| self.prove_skip(run, it));
         if self.fleet.is_rover(self.id) {
             self.account.learn_orders(run, &decision);
             self.account.saver.save_learned(run, decision);

@@ -60,6 +60,8 @@ impl Fountain {
         padded.resize(own_pieces(len) * PIECE_LEN, 0);
         let encoder = match len {
             ..=LONGEST_POLYNOMIAL => Encoder::Polynomial(padded),
+            // A microcontroller sends no pieces, and has no room for that code.
+            _ if crate::basics::IS_SMALL => Encoder::Polynomial(Vec::new()),
             _ => Encoder::RaptorQ(SourceBlockEncoder::new(0, &code(len), &padded)),
         };
         Some(Fountain {

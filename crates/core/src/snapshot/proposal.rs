@@ -139,10 +139,6 @@ impl Proposal {
         self.notes.extend(bundle.notes.iter().map(|&it| (from, it)));
     }
 
-    pub fn follows(&self) -> Option<Run> {
-        self.follows
-    }
-
     pub fn relays_down(&self) -> &[StationId] {
         &self.relays_down
     }

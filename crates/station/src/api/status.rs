@@ -48,7 +48,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         forgot_keys: state.node.has_forgotten_keys(),
         virtual_clock: state.clock_waits,
         last_run: state.last_run,
-        skipped: state.node.proven_numbering(),
+        skipped: state.node.numbering().clone(),
         recovering: node.recovering,
         disk_failing: state.faults.any(),
         input: (filled.map(|(field, value)| FieldValue {

@@ -262,7 +262,9 @@ impl Identity {
 
     /// The run of this epoch's calendar with which `other` starts.
     pub fn run_at_start_of(&self, other: &Identity) -> Run {
-        self.fleet.link().start.run_at(&other.fleet.link().start)
+        let run = self.fleet.link().start.run_at(&other.fleet.link().start);
+        // A station that has missed a longer period of release 0.14.0 counts more runs than there were.
+        run.min(other.first_run())
     }
 
     /// Whether `other` has begun, once the deadline of `last_run` has passed in this epoch's calendar.

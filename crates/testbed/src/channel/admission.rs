@@ -166,8 +166,9 @@ fn known_to_most(endpoints: &Endpoints, is_deserted: bool) -> Time {
 }
 
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
-/// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Rovers count first, if
-/// there are two, since an epoch can retire all of a fence but leaves a quorum of them.
+/// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Within one line of
+/// announced epochs the relays count first, since they decide when a fence changes over. Otherwise rovers do, if
+/// there are two, since an epoch by hand can leave all of a fence behind, but keeps a quorum of them.
 fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
     let wants = |endpoint: &'a Endpoint| match &endpoint.wish {
         _ if endpoint.is_manned() => playing.fleet,
@@ -176,10 +177,19 @@ fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a E
             .fleet
             .filter(|_| playing.expects_return && endpoint.is_missing()),
     };
+    let is_on_fence = |it: &PublicFleet| it.timing.timetable.is_some();
+    let relays_decide = (playing.fleet).is_some_and(|it| {
+        it.fingerprint == rival.fingerprint && is_on_fence(it) && is_on_fence(rival)
+    });
     let support = |fleet| {
         let all = || (endpoints.iter()).filter(|it| wants(it).is_some_and(|it| Some(it) == fleet));
         let rovers = all().filter(|it| it.is_rover).count();
-        (Some(rovers).filter(|&it| it > 1), all().count())
+        let relays = all().filter(|it| relays_decide && !it.is_rover && !it.is_shut_out);
+        (
+            relays.count(),
+            Some(rovers).filter(|&it| it > 1),
+            all().count(),
+        )
     };
     support(Some(rival)) > support(playing.fleet)
 }

@@ -83,7 +83,7 @@ impl RelayState {
     pub fn start_run(&mut self, run: Run, salt: u64, under_way_at_boot: bool) -> Option<Relay> {
         let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
         let (own, mut link_estimates) = ((self.index, salt), self.link_estimates.clone());
-        link_estimates.senior_in = (!under_way_at_boot).then_some(run + 1);
+        link_estimates.senior_in = (!under_way_at_boot).then_some(run + self.fleet.rest());
         let relay = Relay::new(
             layout,
             timetable,
@@ -98,6 +98,7 @@ impl RelayState {
             is_senior: self.link_estimates.senior_in == Some(run),
             was_heard_badly: self.link_estimates.was_heard_badly,
             battery: self.battery,
+            runs_played: run / self.fleet.rest(),
         }))
     }
 

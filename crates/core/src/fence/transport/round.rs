@@ -164,7 +164,8 @@ impl Round {
             self.report.relays_down = down;
         }
         let (fence, run) = (self.fleet.fence()?.fence(), self.report.run);
-        self.report.batteries = batteries::percents(fence, run, &preface.levels);
+        self.report.batteries =
+            batteries::percents(fence, run / self.fleet.rest(), &preface.levels);
         if let Player::Rover(rover) = &mut self.player {
             rover.awaits_delivery = preface.has_deliveries;
         }

@@ -31,6 +31,8 @@ pub(crate) struct Carryover {
     /// Whether listeners heard its answers unsteadily in its last run.
     pub was_heard_badly: bool,
     pub battery: u8,
+    /// Batteries take their turns by this, which leaves out the runs of a rest.
+    pub runs_played: Run,
 }
 
 impl Carryover {
@@ -40,6 +42,7 @@ impl Carryover {
         is_senior: true,
         was_heard_badly: false,
         battery: 0,
+        runs_played: 0,
     };
 }
 

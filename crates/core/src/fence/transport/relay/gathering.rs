@@ -41,7 +41,9 @@ impl Gathering {
         if !it.has_moved {
             self.entries.add_station(it.station);
         }
-        if let Some(place) = batteries::place(it.station, context.run).filter(|_| it.battery > 0) {
+        if let Some(place) =
+            batteries::place(it.station, context.carryover.runs_played).filter(|_| it.battery > 0)
+        {
             self.entries.add_level(place, it.battery);
         }
     }

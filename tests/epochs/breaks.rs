@@ -1,0 +1,62 @@
+//! Changes that meet a break of the fence, a night or a rest.
+
+use serde_json::{Value, json};
+
+use crate::field::in_the_field;
+use crate::fleet::{Fleet, ROVERS};
+
+/// Adds a rover, which moves the runs to another part of the period. Returns the first run.
+fn add_a_rover(fleet: &Fleet) -> u64 {
+    fleet.write("new.csv", "x_m,y_m\n10,0\n");
+    let first_run = fleet.change("add fleet new.csv")["first_run"].as_u64();
+    first_run.unwrap()
+}
+
+#[test]
+fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
+    let mut fleet = in_the_field();
+    (2..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
+    fleet.play_through(2);
+    let first_run = add_a_rover(&fleet);
+    fleet.play(3..=first_run);
+    fleet.await_all_in(1);
+    (2..ROVERS).for_each(|id| fleet.switch_on(id));
+    (2..ROVERS).for_each(|id| fleet.await_epoch(id, 0));
+    let runs = first_run + 1..first_run + 13;
+    fleet.play_until(runs, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
+#[test]
+fn a_side_with_most_rovers_and_few_relays_follows_the_other_after_a_heal() {
+    let fleet = in_the_field();
+    let first_run = add_a_rover(&fleet);
+    let side = Vec::from_iter((2..ROVERS + 4).map(|it| it.to_string()));
+    fleet.run(&format!("steer air cut {}", side.join(" ")));
+    fleet.play(2..=first_run + 2);
+    assert_eq!([0, 2].map(|id| fleet.status(id)["epoch"].take()), [1, 0]);
+    fleet.run("steer air heal");
+    fleet.play_until(first_run + 3..first_run + 15, |run| {
+        let result = fleet.result(0, run);
+        result["count"] == ROVERS && result["relays_down"] == json!([])
+    });
+}
+
+#[test]
+fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_theft() {
+    let fleet = in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = 1800);
+    assert_eq!(fleet.change("apply fleet mesh")["first_run"], 4);
+    fleet.play(2..=4);
+    fleet.run("submit fleet/station-2 --add 1000");
+    fleet.play(5..=9);
+    for run in 4..=9 {
+        let is_played = run % 3 == 0;
+        assert_eq!(fleet.tap(run).is_empty(), !is_played, "run {run}");
+        let sum = if is_played { json!(1255) } else { Value::Null };
+        assert_eq!(fleet.result(5, run)["sum"], sum, "run {run}");
+    }
+    fleet.change("stolen fleet 3");
+    fleet.play(10..=18);
+    let sums = [12, 15, 18].map(|run| fleet.result(5, run)["sum"].take());
+    assert_eq!(sums, [1255, 1255, 1255 - 8]);
+}
