@@ -40,3 +40,11 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |
 | A season's bare MQTT client | Its repeats carry the date or the `given`, as the manual says, and it repeats an `unknown` that is not final | The judge is unchanged. `test_a_bare_key_counts_once_…` has the repeats with no date |
+| `Fleet::see_through`, `a_fleet_can_be_changed_after_its_floor_…` | A move may take one run more | Not as strict, [by design](changes-in-the-core.md#why-a-change-needs-a-confirmation). Every other change keeps its limit, and no run may be lost |
+| `a_theft_takes_force_once_the_only_station_that_has_it_is_back` | The theft is in force with the third run after the heal, not the second | One run later, by the same design. It now asks for every rover in the two runs before |
+| `known_issue_the_small_side_of_a_broken_fence_…` | It passes, and goes on through the heal | Stricter |
+| `an_epoch_that_is_forced_on_one_relay_…`, `…_on_a_stopped_relay_does_not_spread_part_of_the_way` | The others may take the epoch, all together | The count in each of 20 runs is as it was, and the others must end in one epoch |
+| `with_no_fence_a_forced_epoch_is_passed_on_only_if_…`, `a_rover_that_a_later_epoch_retires_…`, `a_relay_that_moves_gets_the_keys_…` | An epoch is handed over only as a child of the one in force, or with `--catch-up` | The same runs, inputs and keys are asserted |
+| `a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory` | Gone | Only a take-back let such a station go on |
+| `outlook/tests.rs`, `announcements_spread_in_turn_…` | The first is gone, with the overlapping epochs that it ordered. The second has one announcement at a time | `search --changes` kills at each write, though not on the daemon's files |
+| `a_fixed_station_judges_by_the_relays_alone` | It has moved to `core/src/change` | The same two reports, at a free rover and at fixed stations |

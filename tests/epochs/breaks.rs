@@ -5,11 +5,19 @@ use serde_json::{Value, json};
 use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};
 
+/// It stays with most of the fence.
+const RELAY: usize = ROVERS + 6;
+
+/// The relays before this one serve the rovers, and are less than half.
+const FEW_RELAYS_END: usize = ROVERS + 8;
+
 /// Adds a rover, which moves the runs to another part of the period. Returns the first run.
 fn add_a_rover(fleet: &Fleet) -> u64 {
     fleet.write("new.csv", "x_m,y_m\n10,0\n");
-    let first_run = fleet.change("add fleet new.csv")["first_run"].as_u64();
-    first_run.unwrap()
+    let line = format!("fleet add fleet new.csv --via fleet/station-{RELAY}");
+    crate::common::json(fleet.dir(), &line)["first_run"]
+        .as_u64()
+        .unwrap()
 }
 
 #[test]
@@ -33,7 +41,10 @@ fn a_side_with_most_rovers_and_few_relays_follows_the_other_after_a_heal() {
     let side = Vec::from_iter((2..ROVERS + 4).map(|it| it.to_string()));
     fleet.run(&format!("steer air cut {}", side.join(" ")));
     fleet.play(2..=first_run + 2);
-    assert_eq!([0, 2].map(|id| fleet.status(id)["epoch"].take()), [1, 0]);
+    assert_eq!(
+        [RELAY, 2].map(|id| fleet.status(id)["epoch"].take()),
+        [1, 0]
+    );
     fleet.run("steer air heal");
     fleet.play_until(first_run + 3..first_run + 15, |run| {
         let result = fleet.result(0, run);
@@ -59,4 +70,34 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
     fleet.play(10..=18);
     let sums = [12, 15, 18].map(|run| fleet.result(5, run)["sum"].take());
     assert_eq!(sums, [1255, 1255, 1255 - 8]);
+}
+
+#[test]
+fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
+    let fleet = in_the_field();
+    let others = Vec::from_iter((FEW_RELAYS_END..fleet.stations.len()).map(|it| it.to_string()));
+    assert!(others.len() > FEW_RELAYS_END - ROVERS);
+    fleet.run(&format!("steer air cut {}", others.join(" ")));
+    fleet.play(2..=3);
+    fleet.change("stolen fleet 3");
+    fleet.play(4..=6);
+    assert_eq!(fleet.status(0)["last_commit"]["epoch"], 1);
+    fleet.run("steer air heal");
+    fleet.play_until(7..19, |run| {
+        fleet.result(0, run)["relays_down"] == json!([])
+    });
+}
+
+#[test]
+fn a_change_that_a_rover_has_kept_while_it_was_off_gives_way_to_a_theft() {
+    let mut fleet = in_the_field();
+    let safe = "--out stale --after fleet --over-the-air --first-run 4";
+    fleet.run(&format!("provision mesh {safe}"));
+    fleet.give([5], "stale");
+    fleet.stations.remove(&5);
+    fleet.play(2..=5);
+    fleet.change("stolen fleet 3");
+    fleet.start_station(5);
+    fleet.play(6..=9);
+    assert_eq!(fleet.result(0, 9)["sum"], 255 - 8);
 }

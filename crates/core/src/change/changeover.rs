@@ -4,20 +4,12 @@ use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::contact::{Contact, company_in, has_most_of};
 use super::{Holdings, Pending, Refusal, Source, Standing, Successor};
 use crate::rekey::serial::number_of;
 use crate::{
-    Allowance, Courier, Fleet, Fountain, Node, Pieces, Run, RunReport, Serial, Slot, StationId,
-    Time,
+    Allowance, Courier, Fleet, Fountain, Node, Pieces, Run, Serial, Slot, StationId, Time,
 };
-
-/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks. So it makes
-/// 18 in 101 runs, five or six apart. As 101 is prime, they cannot keep missing a fleet that rests.
-const SEARCHES: u64 = 18;
-const RUNS_FOR_SEARCHES: u64 = 101;
-
-/// One beacon may hold too few pieces, and its fleet may rest. So a search that finds one goes on for a while.
-const PERIODS_TO_SEARCH_ON: Run = 7;
 
 /// With less than this between runs, a radio needs the next run's plans before this one is closed.
 const PLANS_AHEAD_NS: u64 = 3_000_000_000;
@@ -50,17 +42,9 @@ pub struct Changeover {
     has_begun_elsewhere: bool,
     /// The run in which it first heard another station to have that epoch.
     spread_in: Option<Run>,
-    /// The last run that it has counted.
-    last_ended: Option<Run>,
-    /// The runs in a row in which it has not heard most of its fleet.
-    runs_lost: u64,
-    /// The last that it played so.
-    last_lost: Option<Run>,
-    /// The runs in a row in which it was lost or beside a break, since it last heard of fewer stations.
-    runs_apart: u64,
-    searches_until: Option<Run>,
-    /// The relays that its last run heard of, or with no fence the rovers.
-    company: usize,
+    /// The number of a theft that it has given up for a rival.
+    dropped_theft: Option<u32>,
+    contact: Contact,
 }
 
 impl Heard {
@@ -92,23 +76,23 @@ impl Changeover {
             courier,
             has_begun_elsewhere: false,
             spread_in: None,
-            last_ended: None,
-            runs_lost: 0,
-            last_lost: None,
-            runs_apart: 0,
-            searches_until: None,
-            company: 0,
+            dropped_theft: None,
+            contact: Contact::default(),
         }
     }
 
-    /// Goes on as `next`, in another epoch. A station that was lost is so until it hears otherwise.
+    /// Goes on as `next`, in another epoch.
     pub fn succeed(&mut self, next: Changeover) {
-        let (runs_lost, last_lost) = (self.runs_lost, self.last_lost);
         *self = Changeover {
-            runs_lost,
-            last_lost,
+            dropped_theft: self.dropped_theft,
+            contact: self.contact.carried_over(),
             ..next
         };
+    }
+
+    /// The number of a theft that has lost to a rival, until another change is offered.
+    pub fn dropped_theft(&self) -> Option<u32> {
+        self.dropped_theft
     }
 
     /// The epoch that may follow.
@@ -146,7 +130,7 @@ impl Changeover {
         if let Some(held) = self.pending().filter(may_have_begun)
             && held.epoch.serial != new.serial
             && source == Source::Offer
-            && self.runs_lost > 0
+            && self.contact.runs_lost > 0
         {
             return Err(Refusal::Busy(number_of(held.epoch.serial)));
         }
@@ -161,7 +145,18 @@ impl Changeover {
             (Some(old), Some(new)) if old.epoch == new.epoch => {
                 new.standing = new.standing.max(old.standing)
             }
-            _ => (self.has_begun_elsewhere, self.spread_in) = (false, None),
+            (old, new) => {
+                (self.has_begun_elsewhere, self.spread_in) = (false, None);
+                if let Some(new) = new {
+                    let has_lost = |it: &&Pending| {
+                        it.epoch.is_theft && !new.epoch.ancestors.have(it.epoch.serial)
+                    };
+                    self.dropped_theft = old
+                        .as_ref()
+                        .filter(has_lost)
+                        .map(|it| number_of(it.epoch.serial));
+                }
+            }
         }
         if let Some(courier) = &mut self.courier {
             courier.pass_on(
@@ -197,8 +192,7 @@ impl Changeover {
         self.has_begun_elsewhere |= courier.take_sighting();
         self.spread_in = (self.spread_in).or(courier.is_spread().then(|| node.keys().run()));
         let is_offered = |it: &&Pending| it.standing == Standing::Offered;
-        if (self.pending().filter(is_offered))
-            .is_some_and(|it| self.is_confirmed(it.epoch.first_run, node))
+        if (self.pending().filter(is_offered)).is_some_and(|it| self.is_confirmed(&it.epoch, node))
         {
             self.holdings
                 .pending
@@ -209,25 +203,10 @@ impl Changeover {
 
     /// Notes how the run went whose deadline the `node` has just passed.
     pub fn end_run(&mut self, node: &Node) {
-        let run = node.keys().run();
-        let (report, before) = (node.last_report(), self.last_ended.replace(run));
-        // The first deadline that it sees may be of a run from before its start, or before its epoch.
-        if before == Some(run) || before.is_none() && report.is_none() || !self.fleet.plays(run) {
+        let (run, report) = (node.keys().run(), node.last_report());
+        let Some(has_fleet) = self.contact.end_run(&self.fleet, self.id, run, report) else {
             return;
-        }
-        let has_fleet = report.is_some_and(|it| self.has_most_of_the_fleet(it));
-        let is_apart = !has_fleet || report.is_some_and(|it| self.is_beside_a_break(it));
-        self.runs_lost = (self.runs_lost + 1) * u64::from(!has_fleet);
-        self.last_lost = report
-            .filter(|_| !has_fleet)
-            .map(|it| it.run)
-            .or(self.last_lost);
-        // Those that have just left may have found a later epoch, and now send its beacon.
-        let company = report.and_then(|it| self.company_in(it)).unwrap_or(0);
-        if company < core::mem::replace(&mut self.company, company) {
-            self.runs_apart = 0;
-        }
-        self.runs_apart = (self.runs_apart + 1) * u64::from(is_apart);
+        };
         if let Some(courier) = &mut self.courier {
             self.has_begun_elsewhere =
                 (courier.take_sighting() || self.has_begun_elsewhere) && !has_fleet;
@@ -278,7 +257,7 @@ impl Changeover {
     pub fn overhear(&mut self, frame: &[u8]) -> bool {
         let is_news = self.courier.as_mut().is_some_and(|it| it.overhear(frame));
         if is_news {
-            self.searches_until = self.last_ended.map(|run| run + PERIODS_TO_SEARCH_ON);
+            self.contact.note_beacon();
         }
         is_news
     }
@@ -286,8 +265,7 @@ impl Changeover {
     /// Whether to listen for another epoch's beacon until the next run. Either side of a break may have the
     /// later epoch, so both search.
     pub fn searches(&self) -> bool {
-        let is_turn = |it| it * SEARCHES % RUNS_FOR_SEARCHES < SEARCHES;
-        self.last_ended < self.searches_until || self.runs_apart.checked_sub(1).is_some_and(is_turn)
+        self.contact.searches()
     }
 
     /// Whether the station is to change over, so as to play `run` in the pending epoch.
@@ -304,11 +282,12 @@ impl Changeover {
 
     /// The runs in a row in which the station has not heard most of its fleet.
     pub fn runs_lost(&self) -> u64 {
-        self.runs_lost
+        self.contact.runs_lost
     }
 
-    /// Whether what the `node` has heard confirms the offered epoch, which has this `first_run`.
-    fn is_confirmed(&self, first_run: Run, node: &Node) -> bool {
+    /// Whether what the `node` has heard confirms the `offered` epoch.
+    fn is_confirmed(&self, offered: &Successor, node: &Node) -> bool {
+        let first_run = offered.first_run;
         if self.has_begun_elsewhere && self.is_between_runs(node) && !self.is_with_fleet(node) {
             return true;
         }
@@ -319,15 +298,24 @@ impl Changeover {
         if self.fleet.fence().is_none() {
             return self.is_confirmed_by_gossip(first_run, node);
         }
-        let last_run = node.last_report().map(|it| it.run);
-        let (Some(courier), Some(run)) = (&self.courier, node.playing().or(last_run)) else {
+        let report = node.last_report().filter(|_| node.playing().is_none());
+        let run = node.playing().or(report.map(|it| it.run));
+        let is_near = run.is_some_and(|it| it + CONFIRMING_RUNS * self.fleet.rest() >= first_run);
+        let Some((_, bytes)) = self
+            .courier
+            .as_ref()
+            .and_then(Courier::blob)
+            .filter(|_| is_near)
+        else {
             return false;
         };
-        run + CONFIRMING_RUNS * self.fleet.rest() >= first_run
-            && courier.blob().is_some_and(|(_, bytes)| {
-                let holders = BTreeSet::from_iter(node.holders(bytes));
-                self.fleet.is_most_of_the_fence(|id| holders.contains(&id))
-            })
+        let mut holders = BTreeSet::from_iter(node.holders(bytes));
+        holders.retain(|&id| self.fleet.index_of(id).is_some());
+        // The side of a break that commits must not go on with the thief, however few relays it has.
+        let committing = report.filter(|it| offered.is_theft && it.stall.is_none());
+        self.fleet.is_most_of_the_fence(|id| holders.contains(&id))
+            || (committing.and_then(|it| company_in(&self.fleet, it)))
+                .is_some_and(|up| 2 * holders.len() > up)
     }
 
     /// With no fence the roll may take many runs to come back. So an announcement has all its time to meet
@@ -346,10 +334,13 @@ impl Changeover {
         };
         // In the run that mends a break, it may yet have to hear of a rival. A relay here counts nobody.
         let has_fleet = !self.fleet.is_rover(self.id)
-            || self.last_lost.is_none_or(|it| it + self.fleet.rest() < run)
+            || self
+                .contact
+                .last_lost
+                .is_none_or(|it| it + self.fleet.rest() < run)
                 && node
                     .last_report()
-                    .is_some_and(|it| self.has_most_of_the_fleet(it));
+                    .is_some_and(|it| has_most_of(&self.fleet, self.id, it));
         has_had_time && has_fleet && (self.spread_in.is_some() || self.fleet.rovers() == 1)
     }
 
@@ -358,38 +349,6 @@ impl Changeover {
     }
 
     fn is_with_fleet(&self, node: &Node) -> bool {
-        node.time().is_some() && node.last_report().is_some() && self.runs_lost == 0
-    }
-
-    /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
-    /// for a quorum. A fixed station goes by the relays alone, since posts hear when one catches up.
-    fn has_most_of_the_fleet(&self, report: &RunReport) -> bool {
-        let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > self.fleet.rovers());
-        let has_relays = (report.relays_down.as_ref())
-            .is_some_and(|down| self.fleet.is_most_of_the_fence(|id| !down.contains(&id)));
-        let is_free = self.fleet.index_of(self.id).is_none();
-        has_relays || is_free && (report.stall.is_none() || has_rovers)
-    }
-
-    fn company_in(&self, report: &RunReport) -> Option<usize> {
-        match self.fleet.fence() {
-            Some(it) => (it.fence().stations.len()).checked_sub(report.relays_down.as_ref()?.len()),
-            None => report.rovers_heard,
-        }
-    }
-
-    /// Whether a quarter of the relays in a fixed station's reach are unheard, which scattered failures seldom
-    /// make. With no fence no station knows who is near, so it goes by a tenth of all rovers.
-    fn is_beside_a_break(&self, report: &RunReport) -> bool {
-        let Some(fence) = self.fleet.fence().map(|it| it.fence()) else {
-            return (report.rovers_heard).is_some_and(|it| 10 * it <= 9 * self.fleet.rovers());
-        };
-        let (Some(own), Some(down)) = (self.fleet.index_of(self.id), &report.relays_down) else {
-            return false;
-        };
-        let place = fence.stations[usize::from(own)].place();
-        let near =
-            (fence.stations.iter()).filter(|it| it.place().distance(place) <= fence.design.reach_m);
-        4 * near.clone().filter(|it| down.contains(&it.id)).count() >= near.count()
+        node.time().is_some() && node.last_report().is_some() && self.contact.runs_lost == 0
     }
 }

@@ -97,10 +97,10 @@ impl Successor {
         }
     }
 
-    /// The greater goes first. The one that is due sooner has had longer to spread, and may have begun beyond
-    /// a break, so a rival that is signed when it is late cannot take its place.
+    /// The greater goes first. A theft always does. Otherwise the one that is due sooner has had longer to
+    /// spread, and may have begun beyond a break, so a rival that is signed when it is late cannot take its place.
     fn rank(&self) -> impl Ord {
-        (Reverse(self.first_run), self.is_theft, self.serial)
+        (self.is_theft, Reverse(self.first_run), self.serial)
     }
 }
 

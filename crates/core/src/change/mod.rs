@@ -7,9 +7,11 @@
 //! Invariants:
 //! 1. A station's epochs form one line: each descends from the one before.
 //! 2. Nothing that a run carries displaces a confirmed epoch, at a station that is with its fleet.
-//! 3. A fixed station confirms by what fixed stations say, since posts hear when it changes over.
+//! 3. A fixed station confirms by what fixed stations say, since posts hear a new timetable. A theft
+//!    brings none, so a commit can confirm that too.
 
 mod changeover;
+mod contact;
 mod holdings;
 
 pub use crate::rekey::ancestors::Ancestors;

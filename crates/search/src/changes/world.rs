@@ -214,9 +214,12 @@ impl World {
                 self.fail("two rival epochs have begun");
             }
             let holders = self.holders.get(&epoch.serial).map_or(0, BTreeSet::len);
-            if fleet
-                .fence()
-                .is_some_and(|it| 2 * holders <= it.fence().stations.len())
+            let parent = epoch.parent.map(|it| &self.operator.epochs[&it].fleet);
+            let is_theft = parent.is_some_and(|it| it.rovers() > fleet.rovers());
+            if !is_theft
+                && fleet
+                    .fence()
+                    .is_some_and(|it| 2 * holders <= it.fence().stations.len())
             {
                 self.fail("an epoch began that most relays had never held");
             }

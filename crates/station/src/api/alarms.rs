@@ -50,6 +50,9 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         }),
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
+        state.changes.dropped_theft().map(|epoch| {
+            format!("the theft in epoch {epoch} has lost to another change: repeat `fleet stolen`")
+        }),
     ];
     let (identity, next) = (state.identity.clone(), state.next().cloned());
     let last_run = state.last_run;
@@ -94,7 +97,7 @@ fn lone_epoch(state: &State) -> Option<String> {
     if let Some(late) = state.pending.as_ref().filter(is_late) {
         return Some(format!(
             "epoch {} is late, since this station has not heard most of the fleet to hold it, and may be the \
-             only one. It takes force once a break is mended. If that cannot wait, repeat the change --via another",
+             only one. It takes force once a break is mended. If that cannot wait, repeat the change --via a station that hears most relays",
             late.fleet.epoch()
         ));
     }

@@ -1,0 +1,72 @@
+# Changes in the core, one at a time
+
+## The problem
+
+On 0.14.0 a station could hold any number of waiting epochs, which cancelled each other, changed the period and began by the clock alone. The rules were spread over the station's folder code, the daemon
+and a second version in the firmware, and no search played them. Four failures had cases:
+
+| Case | Cause |
+|---|---|
+| A break just after `fleet add` left 240 of 800 rovers out for good | The small side began the change alone, in another part of the period, and the large side never searched |
+| A theft exited 0, and never took force | Behind a waiting longer period, the station of `--via` began it alone |
+| A returning rover told runs as aborted before they started | It counted up to the next epoch in its old, shorter periods |
+| A change at night locked the fleet out of the stand-in | The channel played what most rovers asked for, even with no relay |
+
+## The design
+
+[The rules](../crates/core/src/change/README.md) are in `core/src/change`. `Holdings` is a pure function of what a station has saved, so `rekey` can ask it from outside the daemon. `Changeover` is the running part.
+
+The plan was to keep the clock as the only trigger, and to mend a split afterwards by searching on both sides. Working through rivals changed that.
+
+## Why a change needs a confirmation
+
+Two copies of the operator's folder can each sign a child of one epoch. With the clock alone, both begin if the fence is broken, and one side then has to cross to the other's line. Three things stand against that:
+
+- **Voters.** A snapshot names its voters by an epoch's number and a quorum. Rivals share a number, so after a crossing the same words mean two sets of rovers. Their quorums are sure to meet only if the sets differ by less than the 5% of spare disks.
+- **Keys.** Opening an epoch overwrites the station's keys at the forks that it renews, and a rival encrypts for the old ones. The station would have to keep its parent's keys, which open its own announcement again.
+- **Leaves.** Rivals give one leaf to two machines.
+
+So no station crosses, and the rules make it rare that two rivals begin.
+
+| What confirms | Verdict |
+|---|---|
+| Nothing: the clock | The small side of each break leaves alone |
+| Another station has it, as 0.14.0 asked of `--via` | The small side has other stations too |
+| A relay delivered it, and most relays are up | It costs no run. But a cut in mid-run leaves most relays without it. Not built |
+| **Most relays say that they hold it** | The root's preface already had a bit for each, for `next_epoch.lacking`. An announcement of over 750 bytes needs one run more |
+| A run commits it | Exact, and the next step. While rovers vote, a night would hold a theft up, and posts would learn which side has most rovers |
+
+Only `Changeover::is_confirmed` knows the trigger. With a commit in its place, `Busy`, the rule for gossip and the count of relays all go.
+
+Only the last two runs confirm. If any did, an epoch that is planned for next week would hold up every theft, or need cancelling.
+
+**Wrong guess: half of the fence is always up.** The upgrade test of 0.9.0 has a move whose 17 new relays were never put up, beside 14 old ones, and no theft took force there. That is plain use, so two thirds of the oldest relays
+now do too. The price is that in a fence which has grown by half, both sides of a break can confirm, each its own rival. Counting rovers would have mended it too, but then rovers would decide what posts hear.
+
+## What the search found
+
+`search --changes` signs real announcements, and carries them in real frames. In ten runs it makes about 30 faults, a quarter of them rival changes, which is far beyond any field. Each row was a bug in the new code.
+
+| Found | Mend | Seeds that failed on a fence |
+|---|---|---|
+| The first version | | 13 of 440 |
+| An epoch that was late ranked below a fresh rival, so those who had answered for it dropped it just after others had begun it | The rank is fixed: the earlier first run | |
+| A search in every sixth run never met a fleet that plays every second | 18 searches in 101 runs | |
+| A resting rover's snapshot never counted as the newest, so its announcement lost its cell | Ages count played runs | 1 of 400, with the two above |
+| A station that had lost touch dropped an epoch that the others had counted it for | It is `Busy` until it hears its fleet | |
+| A rival was taken at the cutoff slot, before the deadline could confirm a late epoch | What is heard waits for that deadline | 1 of 600 |
+| At rest no relay was senior, since none had played the run before, and the fence could stay without its snapshot for good | Seniority counts played runs | FINAL |
+
+Between the fourth row and the fifth the search's operator began to refuse a station that had lost its fleet, as the `fleet` commands do, so the figures before and after do not compare exactly.
+Reading for more of the last kind showed that at a rest of 2, half of the batteries would never have been reported.
+
+## What is left
+
+- **Two rivals can still both begin.** RIVALS Those that chose the loser need new folders. A commit closes it.
+- **The stand-in plays one timetable.** It now gives the channel to the side with most relays, and the other side only overhears. So it shows a heal, but a side with a quorum of rovers and few relays aborts there, where on the air it would commit.
+  The search does play several timetables in one period.
+- **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.
+- **A folder of a change that loses** is void, but its hardware begins that epoch alone, and acknowledges inputs that no run will count. It raises an alarm once it hears the winner's beacon.
+- **The search has its own driver,** of 200 lines. It does not play the daemon's files or the firmware's flash, new hardware, epochs by hand, or a clock that is wrong by more than three runs.
+- **The folder code still has several waiting epochs,** for a return from a wrong clock, for a round by hand behind another, and for folders of 0.14.0. The rules see only the first.
+- **`Numbering` stays,** read-only, for the numbers that earlier releases skipped.
