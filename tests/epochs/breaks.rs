@@ -8,9 +8,6 @@ use crate::fleet::{Fleet, ROVERS};
 /// It stays with most of the fence.
 const RELAY: usize = ROVERS + 6;
 
-/// The relays before this one serve the rovers, and are less than half.
-const FEW_RELAYS_END: usize = ROVERS + 8;
-
 /// Adds a rover, which moves the runs to another part of the period. Returns the first run.
 fn add_a_rover(fleet: &Fleet) -> u64 {
     fleet.write("new.csv", "x_m,y_m\n10,0\n");
@@ -74,18 +71,43 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
 
 #[test]
 fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
-    let fleet = in_the_field();
-    let others = Vec::from_iter((FEW_RELAYS_END..fleet.stations.len()).map(|it| it.to_string()));
-    assert!(others.len() > FEW_RELAYS_END - ROVERS);
-    fleet.run(&format!("steer air cut {}", others.join(" ")));
+    let mut fleet = Fleet::empty();
+    fleet.run("generate canyon --stations 16 --faults 0 --out mesh");
+    fleet.run("provision mesh --out fleet");
+    fleet.start("virtual");
+    fleet.play(0..=1);
+    let stations = fleet.scenario().stations;
+    let west = Vec::from_iter((0..stations.len()).filter(|&id| stations[id].place.x_m < 310.0));
+    let relays = west.iter().filter(|&&id| id >= 16).count();
+    assert!(
+        2 * relays > stations.len() - 16,
+        "most relays are to be cut off"
+    );
+    let west = Vec::from_iter(west.iter().map(usize::to_string));
+    fleet.run(&format!("steer air cut {}", west.join(" ")));
+    fleet.play(2..=3);
+    fleet.change("stolen fleet 15");
+    fleet.play(4..=6);
+    assert_eq!(fleet.result(0, 6)["count"], 9);
+    fleet.run("steer air heal");
+    fleet.play_until(7..19, |run| fleet.result(0, run)["count"] == 15);
+}
+
+#[test]
+fn the_hardware_of_a_change_that_has_lost_hears_so_and_takes_no_input() {
+    let mut fleet = in_the_field();
+    fleet.run("provision mesh --out lost --after fleet --over-the-air --first-run 40 --replace 5");
+    fleet.give([0], "lost");
     fleet.play(2..=3);
     fleet.change("stolen fleet 3");
-    fleet.play(4..=6);
-    assert_eq!(fleet.status(0)["last_commit"]["epoch"], 1);
-    fleet.run("steer air heal");
-    fleet.play_until(7..19, |run| {
-        fleet.result(0, run)["relays_down"] == json!([])
-    });
+    fleet.stations.remove(&5);
+    fleet.field_hardware(5, "lost");
+    fleet.start_station(5);
+    fleet.play(4..=10);
+    for _ in 0..2 {
+        fleet.refuses("submit fleet/station-5 --add 1", "has lost to");
+        fleet.restart(5);
+    }
 }
 
 #[test]

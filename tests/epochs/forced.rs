@@ -259,7 +259,7 @@ fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
     fleet.give([7], "later --catch-up");
     fleet.start_station(7);
     fleet.play(4..=14);
-    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] != 0));
+    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == fleet.roster("later").epoch));
 }
 
 #[test]

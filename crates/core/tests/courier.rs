@@ -135,6 +135,11 @@ fn an_announcement_spreads_with_its_own_roll_until_another_takes_its_place() {
         assert_eq!(pass(&mut couriers), None);
         let answered = (0..800).filter(|&id| couriers[1].has_answered(id).unwrap());
         assert_eq!(Vec::from_iter(answered), [0]);
+        couriers[1].answer_roll();
+        couriers.reverse();
+        pass(&mut couriers);
+        couriers.reverse();
+        assert_eq!(couriers[0].has_answered(799), Some(true));
     }
     couriers.iter_mut().for_each(|it| it.pass_on(None));
     assert_eq!(pass(&mut couriers), None);

@@ -68,11 +68,15 @@ impl Changeover {
         in_force: Serial,
         courier: Option<Courier>,
     ) -> Self {
-        let pending = None;
+        let (is_newcomer, pending) = (courier.as_ref().is_some_and(Courier::withholds), None);
         Changeover {
             fleet,
             id,
-            holdings: Holdings { in_force, pending },
+            holdings: Holdings {
+                in_force,
+                is_newcomer,
+                pending,
+            },
             courier,
             has_begun_elsewhere: false,
             spread_in: None,
@@ -213,6 +217,7 @@ impl Changeover {
             courier.enrol(|bytes| node.holders(bytes));
             if has_fleet {
                 courier.release();
+                self.holdings.is_newcomer = false;
             }
         }
     }

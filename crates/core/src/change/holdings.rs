@@ -55,6 +55,8 @@ pub struct Pending {
 pub struct Holdings {
     /// The epoch that it plays.
     pub in_force: Serial,
+    /// Whether its hardware came with that epoch, which the fleet may never have begun.
+    pub is_newcomer: bool,
     /// The one that may follow.
     pub pending: Option<Pending>,
 }
@@ -115,6 +117,8 @@ impl Holdings {
         let standing = source.standing();
         let follows = match source {
             Source::Offer => new.ancestors.end_in(self.in_force),
+            // It takes a rival of its own epoch only to know that it is shut out.
+            Source::Beacon if self.is_newcomer => true,
             Source::Beacon | Source::Visit => !new.ancestors.leave_out(self.in_force),
         };
         let held = self.pending.as_ref();

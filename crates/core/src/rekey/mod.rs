@@ -104,6 +104,10 @@ impl Courier {
         self.withheld = self.current.take();
     }
 
+    pub(crate) fn withholds(&self) -> bool {
+        self.withheld.is_some()
+    }
+
     /// Passes on a withheld announcement from now on.
     pub fn release(&mut self) {
         self.current = self.withheld.take().or(self.current.take());

@@ -28,9 +28,7 @@ impl Identity {
         let current = Fountain::new(self.serial(), &self.announcement()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        // New hardware has its epoch whether or not the fleet was ever given that.
-        let is_new = self.card.roster.joined.get(&self.id()) == Some(&self.fleet.epoch());
-        if self.has_mark(CAUGHT_UP) || is_new {
+        if self.has_mark(CAUGHT_UP) || self.is_newcomer() {
             courier.iter_mut().for_each(Courier::withhold);
         }
         Ok(Changeover::new(
@@ -39,6 +37,11 @@ impl Identity {
             self.serial(),
             courier,
         ))
+    }
+
+    /// Whether the hardware came with this epoch. It has that whether or not the fleet was ever given it.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.card.roster.joined.get(&self.id()) == Some(&self.fleet.epoch())
     }
 
     /// Its standing, while it is pending.

@@ -194,6 +194,7 @@ impl<'a> Epochs<'a> {
     pub fn admit(&self, new: &Roster, source: Source) -> Result<Standing, Refusal> {
         let holdings = Holdings {
             in_force: self.in_force.serial(),
+            is_newcomer: self.in_force.is_newcomer(),
             pending: self.pending(),
         };
         let run = self.in_force.open_keys().map_or(0, |(_, keys)| keys.run());

@@ -206,6 +206,15 @@ pub(crate) fn install_announcement(
         }
         ShutOut::of(roster, reason)
     };
+    if roster.ancestors.leave_out(epochs.in_force.serial()) {
+        let own = epochs.in_force.fleet.epoch();
+        bail!(shut_out(
+            &roster,
+            format!(
+                "epoch {own}, which was to bring it in, has lost to that. It needs a new folder"
+            )
+        ));
+    }
     // A rival that waits has climbed the key tree by another way.
     let line = || {
         epochs
