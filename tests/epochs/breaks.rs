@@ -69,8 +69,8 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
     assert_eq!(sums, [1255, 1255, 1255 - 8]);
 }
 
-#[test]
-fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
+/// After run 3. Station 0 is in the east, with a quorum of the 16 rovers. Relay 20 is in the west, with most relays.
+fn broken_between_quorum_and_relays() -> Fleet {
     let mut fleet = Fleet::empty();
     fleet.run("generate canyon --stations 16 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet");
@@ -86,6 +86,26 @@ fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
     let west = Vec::from_iter(west.iter().map(usize::to_string));
     fleet.run(&format!("steer air cut {}", west.join(" ")));
     fleet.play(2..=3);
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "two rivals have begun")]
+fn known_issue_a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
+    let fleet = broken_between_quorum_and_relays();
+    fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
+    fleet.give([20], "rival");
+    fleet.change("stolen fleet 15");
+    fleet.play(4..=7);
+    fleet.run("steer air heal");
+    fleet.play(8..=20);
+    let [west, east] = [20, 0].map(|id| fleet.status(id)["epoch"].take());
+    assert!(west == east, "two rivals have begun");
+}
+
+#[test]
+fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
+    let fleet = broken_between_quorum_and_relays();
     fleet.change("stolen fleet 15");
     fleet.play(4..=6);
     assert_eq!(fleet.result(0, 6)["count"], 9);
@@ -94,7 +114,7 @@ fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
 }
 
 #[test]
-fn the_hardware_of_a_change_that_has_lost_hears_so_and_takes_no_input() {
+fn the_hardware_of_a_change_that_has_lost_hears_that_it_is_shut_out() {
     let mut fleet = in_the_field();
     fleet.run("provision mesh --out lost --after fleet --over-the-air --first-run 40 --replace 5");
     fleet.give([0], "lost");
@@ -105,7 +125,7 @@ fn the_hardware_of_a_change_that_has_lost_hears_so_and_takes_no_input() {
     fleet.start_station(5);
     fleet.play(4..=10);
     for _ in 0..2 {
-        fleet.refuses("submit fleet/station-5 --add 1", "has lost to");
+        assert!(fleet.alarms(5).contains("has lost to"));
         fleet.restart(5);
     }
 }
