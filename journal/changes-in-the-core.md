@@ -55,14 +55,14 @@ now do too. The price is that in a fence which has grown by half, both sides of 
 | A resting rover's snapshot never counted as the newest, so its announcement lost its cell | Ages count played runs | 1 of 400, with the two above |
 | A station that had lost touch dropped an epoch that the others had counted it for | It is `Busy` until it hears its fleet | |
 | A rival was taken at the cutoff slot, before the deadline could confirm a late epoch | What is heard waits for that deadline | 1 of 600 |
-| At rest no relay was senior, since none had played the run before, and the fence could stay without its snapshot for good | Seniority counts played runs | FINAL |
+| At rest no relay was senior, since none had played the run before, and the fence could stay without its snapshot for good | Seniority counts played runs | |
 
 Between the fourth row and the fifth the search's operator began to refuse a station that had lost its fleet, as the `fleet` commands do, so the figures before and after do not compare exactly.
 Reading for more of the last kind showed that at a rest of 2, half of the batteries would never have been reported.
 
 ## What is left
 
-- **Two rivals can still both begin.** RIVALS Those that chose the loser need new folders. A commit closes it.
+- **Two rivals can still both begin.** Those that chose the loser need new folders. A commit closes it.
 - **The stand-in plays one timetable.** It now gives the channel to the side with most relays, and the other side only overhears. So it shows a heal, but a side with a quorum of rovers and few relays aborts there, where on the air it would commit.
   The search does play several timetables in one period.
 - **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.

@@ -143,3 +143,15 @@ fn a_change_that_a_rover_has_kept_while_it_was_off_gives_way_to_a_theft() {
     fleet.play(6..=9);
     assert_eq!(fleet.result(0, 9)["sum"], 255 - 8);
 }
+
+#[test]
+fn a_rover_that_is_two_epochs_behind_for_the_last_run_of_one_is_in_the_first_of_the_next() {
+    let mut fleet = in_the_field();
+    fleet.stations.remove(&7);
+    let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
+    fleet.change("stolen fleet 4");
+    fleet.play_through(run + 1);
+    fleet.start_station(7);
+    fleet.play_through(run + 2);
+    fleet.await_epoch(7, 2);
+}

@@ -203,6 +203,16 @@ impl Changeover {
                 .iter_mut()
                 .for_each(|it| it.standing = Standing::Confirmed);
         }
+        let next_run = node.keys().run() + self.fleet.rest();
+        if self.fleet.index_of(self.id).is_some()
+            && self
+                .confirmed()
+                .is_some_and(|it| it.epoch.first_run <= next_run)
+        {
+            self.courier
+                .iter_mut()
+                .for_each(Courier::put_next_in_beacon);
+        }
     }
 
     /// Notes how the run went whose deadline the `node` has just passed.

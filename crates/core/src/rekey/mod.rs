@@ -4,7 +4,8 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals.
+//! bears on the frames that it seals. There is one exception: a fence that has confirmed the next epoch puts
+//! that in the last beacon before it, or a station would catch up with each epoch only as it ends.
 
 mod abridge;
 pub(crate) mod ancestors;
@@ -141,6 +142,17 @@ impl Courier {
                 is_spread: false,
                 is_sighted: false,
             });
+        }
+    }
+
+    /// Has the beacon carry that announcement in the place of the current one, which it was abridged by.
+    pub(crate) fn put_next_in_beacon(&mut self) {
+        if let Some((next, current)) = self.next.as_ref().zip(self.current.as_ref())
+            && next.is_spread
+            && next.fountain.serial != current.serial
+            && let Some(whole) = unabridge(&next.fountain.bytes, &current.bytes)
+        {
+            self.current = Fountain::new(next.fountain.serial, &whole);
         }
     }
 

@@ -125,6 +125,13 @@ fn play_until_one_epoch(world: &mut World) -> Option<Arc<Signed>> {
     while world.run < last_run {
         world.play_period(|_| {});
         let latest = world.operator.epochs[world.begun.last()?].clone();
+        // A run of an earlier epoch may have had as many members.
+        let is_played = world.stations.iter().any(|it| {
+            it.host
+                .node
+                .last_commit()
+                .is_some_and(|it| it.epoch == latest.fleet.epoch())
+        });
         let is_settled = |(it, &role): (&station::Station, &Role)| match role {
             Role::Retired => it.changes.is_shut_out(world.run),
             _ => it.epoch().serial == latest.serial && it.changes.pending().is_none(),
@@ -138,6 +145,7 @@ fn play_until_one_epoch(world: &mut World) -> Option<Arc<Signed>> {
             .iter()
             .zip(latest.fleet.roles())
             .all(is_settled)
+            && is_played
             && counted == Some(latest.fleet.rovers() as u64)
         {
             return Some(latest);
