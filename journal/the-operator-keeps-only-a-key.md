@@ -41,6 +41,8 @@ The note is not needed to make a change. **Two copies cannot see each other's lo
 | A second change is merged into the one under way | That voids the folders that the first gave out. It is kept for a theft after a rover's theft, before any run has started: that gave out none, and three rovers stolen in one night would otherwise take six runs to shut out |
 | **Wait for the other, then sign** | Chosen. A theft goes ahead only of a change that would begin later than it can |
 
+**The cost:** a theft that comes just after another change takes four or five runs, where 0.14.0 took three. At first it could take eight, since waiting commands raced for each turn. Now a waiting theft holds a lock that the others yield to.
+
 A command first hands over its folder's last change if the station lacks it. Otherwise two commands at two stations, seconds apart, would be rivals, and one that had exited 0 would lose.
 
 ## A theft names hardware
@@ -51,4 +53,5 @@ Once the first is in force, the same words shut the spare out. That errs toward 
 ## Wrong guesses
 
 - That the period is `period_s`. It is the least multiple of that which holds a run, so a fleet with `period_s = 1` changed its period whenever its run crossed a second. The period that is kept is the real one, and such a fleet cannot grow past it.
+- That a theft which goes ahead may say that the other change "is dropped". If its station is cut off, the other begins instead. The judge of 0.14.0 believed the same words, and so failed seed 914000117, where the fleet was cut just after such a theft. The crew of `faults/season` now waits to see which of the two commits.
 - That one clear part of the period is enough. Sparing only the parent put the third timetable on the first, where interleaving would have spared both.

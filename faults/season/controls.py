@@ -289,6 +289,8 @@ class Forger:
         for it in self.one("changed", lambda it: it["kind"] == "stolen" and not it["hardware"]):
             thief = {"station": it["station"], "machine": record.roster(it["at"])[it["station"]]}
             yield "a thief who is let in again", "shut-out", self.adding(last | thief)
+            slow = self.replacing(it, at=it["at"] - 9, has_waited=False)
+            yield "a theft that is due too late", "in-force", slow
             yield "a rover that is shut out unasked", "roster", self.without(it.__eq__)
             yield (
                 "a theft that is refused",

@@ -20,7 +20,7 @@ ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
-WAITING = re.compile(r"Waiting, since epoch (\d+)")
+WAITING = re.compile(r"Waiting, since (epoch|run) (\d+)")
 
 
 @dataclass(eq=False)
@@ -31,13 +31,13 @@ class Errand:
     words: list[object]
     via: Machine
     task: asyncio.Task[None] | None = None
-    # The epoch that it last said it waits for.
-    awaited: int | None = None
+    # The epoch whose start it last said it waits for, or the run after which it wants another.
+    awaited: tuple[str, int] | None = None
     has_spoken: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, line: str) -> None:
         if found := WAITING.match(line):
-            self.awaited = int(found[1])
+            self.awaited = found[1], int(found[2])
             self.has_spoken.set()
 
 
@@ -52,6 +52,8 @@ class Crew:
         self.epochs: dict[int, tuple[Line, list[Machine]]] = {}
         self.dropped: set[int] = set()
         self.open: list[Errand] = []
+        # Two epochs with one parent, and the command that made the second.
+        self.rivals: list[tuple[int, int, Errand]] = []
         # No change is made until this epoch has begun, since `FLEET` could not wait for it.
         self.held_for = 0
         # The change that is to be made once the fleet has no other.
@@ -207,7 +209,7 @@ class Crew:
             )
             told, errors = await self.command(change, line, draw, errand.hear)
             if told:
-                await self.carry_out(change, told)
+                await self.carry_out(change | {"has_waited": bool(errand.awaited)}, told, errand)
             else:
                 self.site.note(
                     "unchanged", **change, errors=errors, has_waited=bool(errand.awaited)
@@ -233,10 +235,11 @@ class Crew:
 
     async def attend(self) -> None:
         """Lets each waiting command go on, if it can. One that has failed is repeated via another station."""
+        await self.settle_rivals()
         for errand in list(self.open):
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)
-                if not errand.via.answers or await self.next_epoch(errand.via) == errand.awaited:
+                if not errand.via.answers or errand.awaited in await self.state_of(errand.via):
                     errand.change["since"] = self.site.at
                     break
                 await self.listen_to(errand)
@@ -247,9 +250,9 @@ class Crew:
                     errand.via, errand.change["via"] = via, via.name
                     await self.try_once(errand, draw)
 
-    async def next_epoch(self, via: Machine) -> int | None:
-        waiting = (await via.station.insist("/v1/status"))["next_epoch"]
-        return int(waiting["epoch"]) if waiting else None
+    async def state_of(self, via: Machine) -> list[tuple[str, int | None]]:
+        status = await via.station.insist("/v1/status")
+        return [("epoch", (status["next_epoch"] or {}).get("epoch")), ("run", status["last_run"])]
 
     async def command(
         self,
@@ -320,10 +323,13 @@ class Crew:
             # An image from before has the old operator key.
             self.with_key, site.fence_from = out, told["first_run"] + 1
 
-    async def carry_out(self, change: Line, told: Line) -> None:
+    async def carry_out(self, change: Line, told: Line, errand: Errand | None = None) -> None:
         site, first_run, station = self.site, told["first_run"], change["station"]
         draw = site.draw(f"errands {change['kind']} {station}")
-        await self.give_up_dropped(str(told.get("crew")))
+        for number, folder in DROPPED.findall(str(told.get("crew"))):
+            for epoch, (rival, _) in self.epochs.items():
+                if errand and (str(epoch) == number or str(rival["change"]) == folder):
+                    self.rivals.append((epoch, told["epoch"], errand))
         new = [await site.unpack(Path(it)) for it in told.get("folders", [])]
         site.note(
             "changed",
@@ -362,19 +368,23 @@ class Crew:
                     self.busy_until[freed] = float("inf")
                     self.later(change, first_run + 3, partial(self.collect, freed))
 
-    async def give_up_dropped(self, said: str) -> None:
+    async def settle_rivals(self) -> None:
+        """A change that was to go ahead of another may lose to it instead, and is then made again."""
         site = self.site
-        for number, folder in DROPPED.findall(said):
-            for epoch, (change, new) in list(self.epochs.items()):
-                if str(epoch) == number or str(change["change"]) == folder:
-                    del self.epochs[epoch]
-                    site.rests.pop(epoch, None)
-                    site.note("dropped-change", of=change["change"])
-                    self.dropped.add(change["change"])
-                    for machine in (it for it in new if it in site.machines):
-                        await site.switch_off(machine)
-                    if change["kind"] == "retire":
-                        site.retired.discard(change["station"])
+        for first, second, errand in [it for it in self.rivals if it[0] <= site.epoch]:
+            self.rivals.remove((first, second, errand))
+            has_lost = first in site.epochs
+            if lost := self.epochs.pop(second if has_lost else first, None):
+                change, new = lost
+                site.note("dropped-change", of=change["change"], has_lost=has_lost)
+                self.dropped.add(change["change"])
+                self.last_epoch = site.epoch if has_lost else self.last_epoch
+                for machine in (it for it in new if it in site.machines):
+                    await site.switch_off(machine)
+                if change["kind"] in ("stolen", "retire"):
+                    site.retired.discard(change["station"])
+                if has_lost and (via := self.via(draw := site.draw(f"lost {second}"))):
+                    await self.start(change["kind"], change["station"], errand.words, via, draw)
 
     async def catch_up(self, change: Line, epoch: int, announcement: Path) -> None:
         """Once the fleet is in an epoch, carries that to a station that may have missed it."""

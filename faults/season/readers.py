@@ -31,7 +31,7 @@ class Readers:
             await self.read_runs(machine, first)
         status = await machine.station.insist("/v1/status")
         told = {it: status.get(it) for it in STATUS}
-        self.site.epoch = max(self.site.epoch, (status["last_commit"] or {"epoch": 0})["epoch"])
+        self.site.epochs.add((status["last_commit"] or {"epoch": 0})["epoch"])
         self.site.note("status", machine=machine.name, station=machine.id, **told)
 
     async def read_runs(self, machine: Machine, first: int) -> None:

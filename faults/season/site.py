@@ -75,8 +75,8 @@ class Site:
         self.busy_rovers: list[int] = []
         self.retired: set[int] = set()
         self.season_from = self.fence_from = first_run
-        # The latest epoch that a station has been seen in, and the rest that epochs have set.
-        self.epoch, self.rests = 0, {0: 1}
+        # The epochs that have been seen to commit, and the rest that epochs have set.
+        self.epochs, self.rests = {0}, {0: 1}
         # The rovers that have a gateway.
         self.camps = (1, 2) if seed % 5 > 1 else (1,)
         # A key that every disk has lost is a new input. So where the clients' notes or the broker's
@@ -91,6 +91,10 @@ class Site:
     @property
     def next_run(self) -> int:
         return math.ceil(self.at)
+
+    @property
+    def epoch(self) -> int:
+        return max(self.epochs)
 
     @property
     def rest(self) -> int:

@@ -38,9 +38,7 @@ impl Fleet {
     /// Plays from `next_run` through the first run of a `change`, and sees that every run commits.
     pub fn see_through(&mut self, next_run: u64, change: &Value) -> u64 {
         let first_run = change["first_run"].as_u64().unwrap();
-        // A theft is in force with the third run. A move is longer, and takes two to cross.
-        let is_move = change["unserved"].is_object();
-        assert!(first_run < next_run + 3 + u64::from(is_move), "{change}");
+        assert!(first_run < next_run + 3, "{change}");
         for run in next_run..=first_run {
             if run == first_run {
                 self.field_new_hardware(change);
@@ -156,8 +154,7 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     let ground = fleet.dir().join("ground.csv");
     fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     fleet.stations.remove(&7);
-    let change = fleet.change("move fleet --ground ground.csv");
-    let run = fleet.see_through(2, &change);
+    let run = fleet.see_committed(2, "move fleet --ground ground.csv");
     let long = fleet.change("stolen fleet 3");
     let run = fleet.see_through(run + 1, &long);
     fleet.switch_on(7);
@@ -173,7 +170,7 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     let mut fleet = in_the_field();
     fs::write(fleet.dir().join("on.csv"), "x_m,y_m\n650,0\n700,0\n").unwrap();
     // The first keeps the old ground.
-    let run = fleet.see_through(2, &fleet.change("move fleet --ground on.csv"));
+    let run = fleet.see_committed(2, "move fleet --ground on.csv");
     fleet.play_through(run + 1);
     let last = fleet.change("move fleet --ground on.csv");
     fleet.play(run + 2..=last["first_run"].as_u64().unwrap());

@@ -50,12 +50,13 @@ play
 mkdir -p safe/fleet
 tar -c -C fleet --exclude 'station-*' . | tar -x -C safe/fleet
 
-# The period halves, with a rover retired and an algorithm added, and all that is taken back, so numbers skip.
+# The period halves, with a rover retired and a field added, and all that is taken back, so numbers skip.
 cp -r mesh quick
 sed -i 's/period_s = .*/period_s = 300/; s/"census"/&, "max:ore_tally"/' quick/scenario.toml
 grep -q 'period_s = 300' quick/scenario.toml
 announce quick fleet wrong --retire 6
 play_until '.last_commit.epoch == 1'
+"$program" submit fleet/station-2 --field ore_tally --add 70
 rm -r wrong
 announce mesh fleet right
 play_until '.last_commit.epoch == 2'

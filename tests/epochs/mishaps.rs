@@ -92,7 +92,7 @@ fn play_seed(seed: u64) {
         copies: vec!["fleet".into()],
         void: Vec::new(),
     };
-    for _ in 0..16 {
+    for _ in 0..24 {
         match operator.rng.random_range(0..8) {
             0..3 => operator.shut_out(),
             3 => operator.draft(),
@@ -105,12 +105,12 @@ fn play_seed(seed: u64) {
 
 #[test]
 fn no_mishap_costs_a_run_or_a_tally_or_lets_a_thief_in() {
-    (0..3).for_each(play_seed);
+    (0..4).for_each(play_seed);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn nor_with_many_more_seeds() {
     use rayon::prelude::*;
-    (3..40).into_par_iter().for_each(play_seed);
+    (4..40).into_par_iter().for_each(play_seed);
 }

@@ -79,3 +79,20 @@ fn with_no_fence_an_epoch_that_spreads_late_costs_no_run() {
         fleet.status(1)["last_commit"]["epoch"] == 1
     });
 }
+
+#[test]
+fn an_operator_key_that_was_replaced_signs_no_epoch_in_the_place_of_a_missed_one() {
+    let mut fleet = Fleet::huddled();
+    fleet.back_up("loot/fleet");
+    fleet.make("first", "fleet", 3, AIR);
+    fleet.make("second", "first", 2000, "");
+    fleet.stations.remove(&3);
+    fleet.give([3], "second");
+    fleet.make("loot/forged", "loot/fleet", 3, AIR);
+    let output = crate::common::run(
+        fleet.dir(),
+        "rekey fleet/station-3 --from loot/forged --catch-up",
+    );
+    assert!(!output.status.success() && !fleet.has("fleet/station-3/identity/epoch-1"));
+    fleet.give([3], "first --catch-up");
+}

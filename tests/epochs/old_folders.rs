@@ -21,6 +21,7 @@ impl Fleet {
     pub fn see_committed(&mut self, next_run: u64, line: &str) -> u64 {
         let change = self.change(line);
         let first_run = change["first_run"].as_u64().unwrap();
+        assert!(first_run < next_run + 5, "{change}");
         for run in next_run..first_run - 1 {
             self.play_through(run);
             assert_eq!(self.result(0, run)["follows"], run - 1);

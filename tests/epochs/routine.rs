@@ -98,6 +98,16 @@ fn closing_a_season_names_the_rovers_whose_inputs_go_to_the_next() {
     assert_eq!(fleet.change("season fleet")["repeat"], true);
     fleet.stations.remove(&6);
     let run = fleet.see_through(4, &change);
+    // The season's first run has no members, and shows nobody to be missing.
+    assert_eq!(
+        fleet.change("status fleet")["uncounted"],
+        change["uncounted"]
+    );
+    let said = crate::common::run(
+        fleet.dir(),
+        &format!("fleet replace fleet 3 --dry-run {VIA}"),
+    );
+    assert!(said.status.success() && !String::from_utf8_lossy(&said.stderr).contains("abort"));
     fleet.run("steer air heal");
     fleet.switch_on(6);
     fleet.play_until(run + 1..run + 20, |run| {
@@ -142,9 +152,9 @@ fn a_move_names_the_rovers_and_the_floor_that_it_leaves() {
     let mut fleet = in_the_field();
     fleet.write("east.csv", "x_m,y_m\n650,0\n700,0\n");
     let line = "move fleet --ground east.csv";
-    let first = fleet.change(line);
+    let first = fleet.change(&format!("{line} --dry-run"));
     assert_eq!(first["unserved"], json!({"rovers": [], "floor_m2": 0.0}));
-    let run = fleet.see_through(2, &first);
+    let run = fleet.see_committed(2, line);
     fleet.play_through(run + 1);
     fleet.says(&format!("{line} --dry-run"), "loses service: station 0");
     let second = fleet.change(line);

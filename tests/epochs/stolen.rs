@@ -1,8 +1,10 @@
 //! One change at a time: a command waits for another, and no theft is lost to a rival.
 
+use std::time::Duration;
 use std::{fs, thread};
 
 use quiet_mesh_testing::wait_until;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::process::Process;
@@ -133,6 +135,76 @@ fn a_theft_goes_ahead_of_a_distant_change_and_says_that_this_is_dropped() {
     let run = fleet.see_through(2, &theft);
     assert_eq!(fleet.result(0, run)["season_sum"], 255);
     assert!(fleet.status(0)["next_epoch"].is_null());
+}
+
+#[test]
+fn a_theft_goes_ahead_of_a_retirement_that_is_due_a_run_later() {
+    let mut fleet = in_the_field();
+    fleet.announce(5, "--retire 5");
+    let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
+    fleet.play_through(run + 1);
+    assert_eq!(fleet.result(5, run + 1)["sum"], 255 - 8);
+}
+
+#[test]
+fn a_theft_that_waits_signs_before_the_other_commands_that_wait() {
+    let fleet = in_the_field();
+    fleet.change("rename fleet 1 Ada");
+    let waiting = |line: &str, log: &str| {
+        let command = Process::start(fleet.dir(), &format!("fleet {line} {VIA}"), log);
+        wait_until(|| fleet.dir.read(log).contains("Waiting"));
+        command
+    };
+    let _season = waiting("season fleet", "season.log");
+    let mut theft = waiting("stolen fleet 3", "theft.log");
+    // The season gets a start that it would be sure to use.
+    let signal = |it| kill_process(Pid::from_child(&theft.0), it).unwrap();
+    signal(Signal::STOP);
+    fleet.play(2..=3);
+    fleet.await_epoch(0, 1);
+    thread::sleep(Duration::from_secs(1));
+    signal(Signal::CONT);
+    wait_until(|| !fleet.status(0)["next_epoch"].is_null());
+    assert_eq!(fleet.roster("fleet/epoch-2").retired, [3]);
+    assert!(theft.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_theft_that_loses_beyond_a_break_is_signed_again() {
+    let fleet = in_the_field();
+    fleet.back_up("other/fleet");
+    let line = format!("fleet stolen other/fleet 3 {VIA} --wait");
+    let mut loser = Process::start(fleet.dir(), &line, "log");
+    wait_until(|| fleet.dir.read("log").contains("is due with"));
+    fleet.run("steer air cut 0");
+    fleet.run("fleet stolen fleet 4 --via fleet/station-7");
+    fleet.play(2..=5);
+    fleet.run("steer air heal");
+    let run = fleet.play_until(6..30, |run| {
+        // The command has had its look at this run.
+        wait_until(|| {
+            let (status, said) = (fleet.status(0), fleet.dir.read("log"));
+            let is_lost = status["epoch"] == 1 && status["next_epoch"].is_null();
+            !is_lost || said.contains(&format!("since run {run} did not")) || said.contains("error")
+        });
+        fleet.status(0)["last_commit"]["epoch"] == 2
+    });
+    assert!(
+        loser.0.wait().unwrap().success(),
+        "{}",
+        fleet.dir.read("log")
+    );
+    assert_eq!(fleet.result(0, run)["sum"], 255 - 8 - 16);
+}
+
+#[test]
+#[should_panic(expected = "the theft is slow")]
+fn known_issue_a_theft_takes_three_runs_though_another_change_came_a_run_before() {
+    let fleet = in_the_field();
+    fleet.change("replace fleet 5");
+    fleet.play_through(2);
+    let (theft, _) = fleet.change_while_playing(3, "stolen fleet 3");
+    assert!(theft["first_run"] == 5, "the theft is slow");
 }
 
 #[test]

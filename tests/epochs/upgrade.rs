@@ -140,8 +140,15 @@ fn a_fleet_of_0_14_0_goes_on_with_nothing_lost_and_its_oldest_copy_reports_a_the
         [&result["sum"], &result["season_sum"]],
         [21_255 - 16, 21_255]
     );
-    let last = fleet.roster("safe/fleet/epoch-7");
-    assert_eq!((last.period_s(), last.kept_fields.len()), (1200, 1));
+    assert_eq!(fleet.roster("safe/fleet/epoch-7").period_s(), 1200);
+
+    // The algorithm that was taken back finds its input.
+    fleet.change_scenario(|it| {
+        it.class.period_s = 1200;
+        it.algorithms.push("max:ore_tally".into());
+    });
+    let run = fleet.see_through(run + 1, &fleet.change("apply fleet mesh"));
+    assert_eq!(fleet.result(0, run)["max:ore_tally"]["value"], 70);
 }
 
 /// After run 9. Epoch 1 has retired rover 7, and every station holds epoch 2, which retires rover 6 from run 16.

@@ -28,7 +28,12 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
     for it in record.of_type["unchanged"]:
         verdict.figures["changes refused"] += 1
         verdict.require(may_refuse(record, it), "commands", it["station"], it["at"], it["errors"])
-    ended = {it["change"] for kind in ("changed", "unchanged") for it in record.of_type[kind]}
+    refused = (it for it in record.of_type["unchanged"] if not it.get("has_waited"))
+    ended = {it["change"] for it in (*record.of_type["changed"], *refused)}
+    lost = {it["of"]: it["at"] for it in record.of_type["dropped-change"] if it.get("has_lost")}
+    for it in (it for it in record.of_type["changed"] if it["change"] in lost):
+        may_lose = was_hindered(record, it["via"], it["since"], lost[it["change"]])
+        verdict.require(may_lose, "in-force", None, it["at"], f"lost: {it}")
     for it in record.of_type["changing"]:
         verdict.require(it["change"] in ended, "caught-up", None, it["at"], f"still waits: {it}")
     for it in record.changes:
@@ -44,6 +49,10 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     late = [it for it in record.epochs if first_run <= it < change["began"]]
     is_in_time = not late or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
+    is_fenced = any(not it["is_rover"] for it in record.of_type["on"])
+    if change["kind"] == "stolen" and is_fenced and not change.get("has_waited"):
+        before = [it for it in range(math.ceil(change["at"]), first_run) if not record.rests_in(it)]
+        verdict.require(len(before) <= 2, "in-force", via, first_run, f"slow: {change}")
 
 
 def was_hindered(record: Record, via: str, since: float, until: float) -> bool:

@@ -20,11 +20,11 @@ use super::outcome::{Outcome, Stage};
 use super::repeats::{asked, earlier, has_theft, is_done, pin};
 use super::request::{self, Request};
 use super::service::{LostService, less_the_retired};
-use super::via::{Via, lost_quorum, too_few_rovers};
-use super::waiting::{RUNS_AWAITED, await_commit, await_turn};
+use super::via::{Via, lost_quorum, too_few_relays, too_few_rovers};
+use super::waiting::{Place, RUNS_AWAITED, await_commit, await_run, await_turn};
 
 /// A station that refuses a change more often than this has more than a rival in the way.
-const MOST_REFUSALS: u32 = 3;
+const MOST_RETRIES: u32 = 3;
 
 /// What one look at the station leads to.
 enum Step {
@@ -35,16 +35,27 @@ enum Step {
 
 pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     let mut folders = OperatorFolders::around(&change.target().fleet)?;
-    let mut refusals = 0;
+    let mut place = Place::take(&change)?;
+    let (mut retries, mut runs_apart, mut has_waited) = (0, 0, false);
     loop {
         let target = change.target();
+        place.let_thefts_pass(target);
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
         let mut via = Via::open(&target.via, &folders, catalog)?;
+        // One that has just caught up with a rival is with its fleet again after a run.
+        if has_waited && !via.is_with_fleet && runs_apart < RUNS_AWAITED {
+            drop(turn);
+            runs_apart += 1;
+            await_run(&via, target)?;
+            continue;
+        }
         via.check_is_with_fleet()?;
         let step = match step(&mut change, &mut via, &folders) {
-            // A rival has reached the station since it was read. The next look finds that.
-            Err(error) if error.is::<Refusal>() && refusals < MOST_REFUSALS => {
-                refusals += 1;
+            // A rival has reached the station since it was read, or has begun. The next look finds that.
+            Err(error)
+                if retries < MOST_RETRIES && (error.is::<Refusal>() || via.has_moved_on()) =>
+            {
+                retries += 1;
                 continue;
             }
             step => step?,
@@ -54,13 +65,16 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
         match step {
             Step::WaitFor(other) => await_turn(&via, &other, target)?,
             Step::Tell(outcome) => {
+                place.leave();
                 outcome.report(&change, &via)?;
                 if !target.wait || await_commit(&via, &outcome.roster)? {
                     let folder = outcome.folder.filter(|_| !target.dry_run);
                     return Ok(folder.iter().try_for_each(|it| request::note_told(it))?);
                 }
+                place = Place::take(&change)?;
             }
         }
+        (retries, has_waited) = (0, true);
     }
 }
 
@@ -147,7 +161,7 @@ fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result
 }
 
 /// The draft of a theft that is to take the place of the `pending` change, and what to say of that. Any other
-/// command waits. So does a theft that would gain nothing, or would leave other hardware in for longer.
+/// command waits. So does a theft that would gain nothing, or would leave another thief in.
 fn go_ahead(
     change: &Change,
     via: &Via,
@@ -172,10 +186,9 @@ fn go_ahead(
             .map(|it| (it, note)));
     }
     let draft = Draft::of(change, via, folders, &[])?;
-    let patience = via.runs(RUNS_AWAITED) * Run::from(pending.shuts_out_hardware_of(last));
-    let is_sooner = !pending.is_theft && draft.roster.first_run + patience < *first_run;
+    let is_sooner = !pending.is_theft && draft.roster.first_run < *first_run;
     let note = format!(
-        "This goes ahead of epoch {epoch}, which was due with run {first_run}. That is dropped, with any folders that it made: repeat its command once this is in force."
+        "This goes ahead of epoch {epoch}, which was due with run {first_run}. Once this is in force that is dropped, with any folders that it made, so repeat its command then."
     );
     Ok(is_sooner.then_some((draft, note)))
 }
@@ -296,7 +309,7 @@ impl Draft {
 /// Checks what `roster` does to the fleet, prints the warnings, and returns what else there is to tell.
 fn describe(change: &Change, edit: &Edit, roster: &Roster, via: &Via) -> Result<Request> {
     let last = &via.parent.roster;
-    let lost = |roster| lost_quorum(&via.folder, &via.status, roster);
+    let lost = |roster| lost_quorum(via, roster);
     let loss = lost(roster);
     if let (Change::Replace { .. } | Change::Retire { .. }, Some(loss)) = (change, &loss) {
         ensure!(
@@ -305,7 +318,11 @@ fn describe(change: &Change, edit: &Edit, roster: &Roster, via: &Via) -> Result<
         );
     }
     let mut warnings = edit.warnings.clone();
-    warnings.extend(loss.into_iter().chain(too_few_rovers(via)));
+    warnings.extend(
+        loss.into_iter()
+            .chain(too_few_rovers(via))
+            .chain(too_few_relays(via)),
+    );
     let mut difference = EpochDifference::between(last, roster)?;
     if edit.site != via.parent.site || roster.fence != last.fence {
         difference.note_new_ground();

@@ -109,7 +109,7 @@ impl Outcome {
             Stage::Tried => format!("Nothing has been changed. This would be due with run {first_run}."),
             Stage::InForce => "It is in force at that station.".into(),
             Stage::UnderWay => format!(
-                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, in at most {wait_s} s if the fleet hears it. `quiet-mesh fleet status` shows when it has begun."
+                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if most of the fleet hears it. `quiet-mesh fleet status` shows when it has begun."
             ),
         });
         if let (Change::Stolen { .. }, Stage::UnderWay, [(id, _)]) = (change, self.stage, &new[..])

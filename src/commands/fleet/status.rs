@@ -32,10 +32,9 @@ pub(super) struct Absent {
 impl Absent {
     /// None unless the station is a rover that has seen a run commit.
     pub fn seen_by(via: &Via) -> Option<Vec<Self>> {
-        let (roster, last) = (&via.parent.roster, via.status.last_commit?.run);
+        let (roster, (last, excluded)) = (&via.parent.roster, via.last_census()?);
         let client = (via.status.role == Role::Rover).then(|| via.folder.client())?;
         let runs = client.runs(last.saturating_sub(RUNS_SEARCHED)).ok()?;
-        let (excluded, _) = runs.iter().rev().find_map(RunReport::decision)?;
         // A run from before an id had its hardware neither excludes nor counts it.
         let joined_by = |id| {
             (roster.joined_in(id) > 0).then(|| {

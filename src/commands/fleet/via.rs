@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
 use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
 use serde_json::json;
+
+/// A station takes no longer than this to change over.
+const CHANGEOVER: Duration = Duration::from_secs(5);
 
 /// A station that is up is in one of so many runs.
 const RUNS_RECALLED: Run = 20;
@@ -44,19 +47,33 @@ impl<'a> Via<'a> {
     pub fn open(folder: &Path, folders: &OperatorFolders, catalog: &'a Catalog) -> Result<Self> {
         let folder = Folder::new(folder);
         let client = folder.client();
-        for _ in 0..100 {
-            let (status, mut held) = (client.status()?, epochs_held(&folder, catalog)?);
+        let since = Instant::now();
+        loop {
+            let status = client.status()?;
             ensure!(
                 (folders.all().iter()).any(|it| it.roster.fleet_id.as_ref() == Some(&status.fleet)),
                 "--via names a station of another fleet"
             );
-            let parent = folders.parent_at(&folder, catalog);
-            // It may be changing over, and erasing the epoch that was read.
-            if client.status()?.epoch != status.epoch || held[0].epoch != status.epoch {
-                sleep(Duration::from_millis(20));
-                continue;
-            }
-            let parent = parent?;
+            // It may be changing over, and erasing the epoch that is read.
+            let read = || -> Result<_> {
+                let (held, parent) = (
+                    epochs_held(&folder, catalog)?,
+                    folders.parent_at(&folder, catalog)?,
+                );
+                ensure!(
+                    [held[0].epoch, parent.roster.epoch, client.status()?.epoch]
+                        == [status.epoch; 3],
+                    "that station's folder does not have the epoch that it plays, as when its disk is full: give --via another"
+                );
+                Ok((held, parent))
+            };
+            let (mut held, parent) = match read() {
+                Err(_) if since.elapsed() < CHANGEOVER => {
+                    sleep(Duration::from_millis(50));
+                    continue;
+                }
+                read => read?,
+            };
             let rest = Run::from(parent.roster.rest.max(1));
             let played = status.last_run.map(|it| it - it % rest);
             return Ok(Via {
@@ -68,9 +85,29 @@ impl<'a> Via<'a> {
                 catalog,
             });
         }
-        bail!(
-            "that station's folder does not have the epoch that it plays, as when its disk is full: give --via another"
-        )
+    }
+
+    /// Whether the station has left the epoch in which it was read.
+    pub fn has_moved_on(&self) -> bool {
+        (self.folder.client().status()).is_ok_and(|it| it.epoch != self.status.epoch)
+    }
+
+    /// The last run that the rover committed and that had members, with the rovers that it left out. A season's
+    /// first run has none, which says nothing of who is on the air.
+    pub fn last_census(&self) -> Option<(Run, Vec<StationId>)> {
+        let last = self.status.last_commit?.run;
+        let runs = self
+            .folder
+            .client()
+            .runs(last.saturating_sub(self.runs(RUNS_RECALLED)))
+            .ok()?;
+        runs.iter().rev().find_map(|report| {
+            let (excluded, result) = report.decision()?;
+            let has_members = result["count"]
+                .as_u64()
+                .map_or(excluded.len() < self.status.rovers, |it| it > 0);
+            has_members.then(|| (report.run, excluded.into()))
+        })
     }
 
     pub fn check_is_with_fleet(&self) -> Result<()> {
@@ -191,16 +228,23 @@ pub(super) fn has_every_result(client: &Client, via: &Via, from: Run) -> bool {
 }
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
-pub(super) fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Option<String> {
-    let last = status.last_commit.filter(|it| it.epoch <= next.epoch)?;
-    let (excluded, link) = (via.client().run(last.run).ok()?.excluded?, next.link());
+pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
+    let last = via.status.last_commit.filter(|it| it.epoch <= next.epoch)?;
+    let ((run, excluded), link) = (via.last_census()?, next.link());
     let members = link.ids().filter(|id| !excluded.contains(id));
     let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);
     (lacking > 0).then(|| {
         format!(
-            "every run will abort until {lacking} of the rovers that were not in run {} are on the air: {excluded:?}",
-            last.run
+            "every run will abort until {lacking} of the rovers that were not in run {run} are on the air: {excluded:?}"
         )
+    })
+}
+
+/// A warning, if the station has heard of too few relays for any change to take force.
+pub(super) fn too_few_relays(via: &Via) -> Option<String> {
+    let run = via.folder.client().fence().ok()??.run;
+    (!has_most_relays(&via.folder, run, via.catalog)).then(|| {
+        format!("that station heard of half of the fence or less in run {run}, and this waits until most of it is back. To go on without, make the change by hand with `provision --after`")
     })
 }
 

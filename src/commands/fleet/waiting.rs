@@ -1,14 +1,15 @@
 //! How a `fleet` command waits for another change, and for its own.
 
+use std::fs::File;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{Client, Status};
 use quiet_mesh_core::Run;
-use quiet_mesh_station::{Roster, epochs_held};
+use quiet_mesh_station::{OperatorFolder, Roster, epochs_held};
 
-use super::field::Target;
+use super::field::{Change, Target};
 use super::via::Via;
 
 /// A wait ends in failure so many runs after the one that should have ended it.
@@ -35,6 +36,79 @@ fn status_of(client: &Client) -> Result<Status> {
     }
 }
 
+/// A command's place among those that wait on one folder. A theft holds a lock on the folder's roster until it
+/// has handed its change over, and the others let it sign first.
+pub(super) struct Place {
+    roster: File,
+    is_theft: bool,
+}
+
+impl Place {
+    pub fn take(change: &Change) -> Result<Self> {
+        let target = change.target();
+        let roster = File::open(OperatorFolder::roster_file(&target.fleet))?;
+        let is_theft = matches!(change, Change::Stolen { .. });
+        if is_theft && !target.dry_run {
+            roster.lock_shared()?;
+        }
+        Ok(Place { roster, is_theft })
+    }
+
+    /// A theft whose command has been stopped holds the others up for a moment only.
+    pub fn let_thefts_pass(&self, target: &Target) {
+        let (client, since) = (Client::new(&target.via), Instant::now());
+        let is_free = || client.status().is_ok_and(|it| it.next_epoch.is_none());
+        let theft_waits = || self.roster.try_lock().map(|()| self.leave()).is_err();
+        while !self.is_theft && theft_waits() && is_free() && since.elapsed() < RESTART {
+            sleep(POLL);
+        }
+    }
+
+    pub fn leave(&self) {
+        drop(self.roster.unlock());
+    }
+}
+
+/// Watches the station until it `is_done`, or fails, having changed nothing, if the clock is held.
+fn watch(
+    via: &Via,
+    target: &Target,
+    why: &str,
+    is_done: impl Fn(&Status) -> Result<bool>,
+) -> Result<()> {
+    eprintln!("Waiting, since {why}.");
+    let (client, mut seen, mut since) = (via.folder.client(), None, Instant::now());
+    loop {
+        let status = status_of(&client)?;
+        if seen.replace(status.clock) != Some(status.clock) {
+            since = Instant::now();
+        }
+        // It lacks the time for a moment after it has changed over.
+        if (status.clock.is_some() || since.elapsed() > HELD) && is_done(&status)? {
+            return Ok(());
+        }
+        ensure!(
+            target.wait || !status.virtual_clock || since.elapsed() < HELD,
+            "{why}, but the stand-in's clock is held, so nothing has been changed: play on, and repeat this"
+        );
+        ensure!(
+            status.clock.is_some() || since.elapsed() < 2 * HELD,
+            "that station lacks the time: give --via another"
+        );
+        sleep(POLL);
+    }
+}
+
+/// Returns once another run has ended at the station.
+pub(super) fn await_run(via: &Via, target: &Target) -> Result<()> {
+    let last = via.status.last_run;
+    let why = format!(
+        "run {} did not show that station to be with its fleet",
+        last.unwrap_or(0)
+    );
+    watch(via, target, &why, |it| Ok(it.last_run > last))
+}
+
 /// Returns once the `other` change is no longer under way at the station.
 pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<()> {
     let Roster {
@@ -45,27 +119,15 @@ pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<(
         !target.dry_run && (target.wait || first_run <= via.next_run()? + via.runs(RUNS_AHEAD)),
         "{under_way}, so nothing has been changed: repeat this once it has begun, or say --wait"
     );
-    eprintln!("Waiting, since {under_way}.");
-    let (client, mut seen, mut since) = (via.folder.client(), None, Instant::now());
     let until = first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
-    loop {
-        let status = status_of(&client)?;
-        if (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch) {
-            return Ok(());
-        }
-        if seen.replace(status.clock) != Some(status.clock) {
-            since = Instant::now();
-        }
+    watch(via, target, &under_way, |status| {
+        let is_over = (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
         ensure!(
-            target.wait || !status.virtual_clock || since.elapsed() < HELD,
-            "{under_way}, but the stand-in's clock is held, so nothing has been changed: play that run, and repeat this"
-        );
-        ensure!(
-            status.last_run < Some(until),
+            is_over || status.last_run < Some(until),
             "{under_way}, but has not begun at that station, so nothing has been changed. If the station is cut off, repeat this --via another"
         );
-        sleep(POLL);
-    }
+        Ok(is_over)
+    })
 }
 
 /// Returns true once a run has committed in the epoch `own` or a descendant, and false if a rival has won.
@@ -80,7 +142,12 @@ pub(super) fn await_commit(via: &Via, own: &Roster) -> Result<bool> {
             status.next_epoch.map(|it| it.epoch),
         );
         if read_at.replace(now) != Some(now) {
-            held = epochs_held(&via.folder, via.catalog)?;
+            // It may be changing over, and erasing the epoch that is read.
+            let read = || epochs_held(&via.folder, via.catalog);
+            held = read().or_else(|_| {
+                sleep(10 * POLL);
+                read()
+            })?;
         }
         if !held.iter().any(|it| it.follows(own)) {
             eprintln!(

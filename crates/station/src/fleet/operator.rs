@@ -52,12 +52,17 @@ impl OperatorFolder {
         Ok(folder)
     }
 
-    /// The same less the fence, which is slow to lay out.
-    pub(super) fn glance(path: &Path) -> Result<Self> {
-        let file = match path.is_dir() {
+    /// The roster's file, which is `path` or is in it.
+    pub fn roster_file(path: &Path) -> PathBuf {
+        match path.is_dir() {
             true => path.join(ROSTER_FILE),
             false => path.into(),
-        };
+        }
+    }
+
+    /// Opens it less the fence, which is slow to lay out.
+    pub(super) fn glance(path: &Path) -> Result<Self> {
+        let file = Self::roster_file(path);
         let read = || parse_roster(parse_versioned(&fs::read(&file)?)?);
         Ok(OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
