@@ -89,10 +89,8 @@ fn an_operator_key_that_was_replaced_signs_no_epoch_in_the_place_of_a_missed_one
     fleet.stations.remove(&3);
     fleet.give([3], "second");
     fleet.make("loot/forged", "loot/fleet", 3, AIR);
-    let output = crate::common::run(
-        fleet.dir(),
-        "rekey fleet/station-3 --from loot/forged --catch-up",
-    );
-    assert!(!output.status.success() && !fleet.has("fleet/station-3/identity/epoch-1"));
-    fleet.give([3], "first --catch-up");
+    let line = "rekey fleet/station-3 --from loot/forged --catch-up";
+    fleet.refuses(line, "was not signed");
+    // A station that has had no new key cannot tell.
+    fleet.give([4], "loot/forged --catch-up");
 }
