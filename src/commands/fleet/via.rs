@@ -240,11 +240,12 @@ pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
     })
 }
 
-/// A warning, if the station has heard of too few relays for any change to take force.
+/// A warning, if the station has neither committed nor heard of most relays, so that no change takes force.
 pub(super) fn too_few_relays(via: &Via) -> Option<String> {
     let run = via.folder.client().fence().ok()??.run;
-    (!has_most_relays(&via.folder, run, via.catalog)).then(|| {
-        format!("that station heard of half of the fence or less in run {run}, and this waits until most of it is back. To go on without, make the change by hand with `provision --after`")
+    let has_committed = via.status.last_commit.is_some_and(|it| it.run >= run);
+    (!has_committed && !has_most_relays(&via.folder, run, via.catalog)).then(|| {
+        format!("that station heard of half of the fence or less in run {run}, and this waits until most of it is back, or a run commits. To go on without, make the change by hand with `provision --after`")
     })
 }
 
