@@ -244,7 +244,10 @@ impl Field {
         (0..stations).for_each(|id| field.start(id));
         for id in 0..stations {
             (field.modems).push(Modem::plug_in(&field.dir.join(format!("tty{id}"))));
-            field.modems[id].send(FromModem::Clock(Some(Time::BeforeFirstRun)));
+            // On a busy machine this takes so long that a station would give a silent modem up.
+            for modem in &mut field.modems {
+                modem.send(FromModem::Clock(Some(Time::BeforeFirstRun)));
+            }
         }
         for id in 0..STATIONS {
             wait_until(|| field.client(id).status().unwrap().clock.is_some());
