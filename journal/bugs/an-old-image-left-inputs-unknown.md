@@ -36,3 +36,12 @@ With these fixes, no client of a station heard an `unknown` in the four seeds th
 
 Checking those fixes, seed 2268 of the same search failed, and it fails on 0.14.0 too. A correction was counted in epoch 3, and its client then tried a spare, which dated it to an earlier run of epoch 4. The client kept the date with the earlier run. No row of epoch 3 covers that, so after a lost log the answer was `lost`.
 A client now keeps the earlier run and the earlier epoch. The test is `a_spare_s_date_does_not_hide_a_sending_in_an_earlier_epoch`.
+
+## An image's date made a correction too old
+
+In season 150000108 a correction was put off, its rover was put back to an image from the season's start, and it was refused as being of the season before. Its client had swapped its date for the image's, which was earlier since an image is sure only of an old run.
+It now does so only if the clock itself is behind its date. The test is `a_correction_keeps_its_date_at_an_old_image_…`.
+
+## The promise's list is longer
+
+0.14.0 listed four causes of `unknown`, and said that known bugs fall outside that list. The list now has those causes too, so that it is whole. That fixes none of them, and they stay among the known issues. One cause is new: a gateway that has lost a date now says `unknown` where it could count twice.

@@ -269,7 +269,14 @@ impl Delivery {
             (None, false) if submission.unanswered.is_none() => {
                 submission.take_date(date.as_ref(), true)
             }
-            _ => submission.keep_date(earlier.as_ref()),
+            // An old disk is sure only of an old run. Only a clock that has gone back puts the first date in doubt.
+            _ => {
+                let first = submission.date.as_ref().map(|it| it.since().run);
+                let is_behind = |it: &Receipt| {
+                    first.is_none_or(|run| it.leap().unwrap_or(it.since().run) < run)
+                };
+                submission.keep_date(earlier.filter(is_behind).as_ref())
+            }
         }
     }
 
@@ -379,6 +386,30 @@ mod tests {
         let (sent, since) = (delivery.submission(), Stamp { epoch: 3, run: 2 });
         assert_eq!((sent.epoch, sent.unanswered), (Some(3), Some(2)));
         assert_eq!(delivery.resume_with().unwrap().since(), since);
+    }
+
+    #[test]
+    fn a_correction_keeps_its_date_at_an_old_image_unless_the_clock_has_gone_back() {
+        let resend = |run, clock| {
+            let since = Stamp { epoch: 0, run };
+            let mut date = Receipt::sent(since);
+            date.set_since(since, Some(clock));
+            Some(Resend {
+                unanswered: run,
+                epoch: 0,
+                date: Some(date),
+            })
+        };
+        for (clock, kept) in [(88, 87), (80, 71)] {
+            let mut delivery = Delivery::new(Submission::subtract(5));
+            for status in [resend(87, 87), resend(71, clock), resend(71, clock)] {
+                delivery.date(status);
+            }
+            assert_eq!(
+                delivery.submission().date.as_ref().unwrap().since().run,
+                kept
+            );
+        }
     }
 
     #[test]
