@@ -1,0 +1,415 @@
+//! The rules for relays that vote. A step is a whole phase of a run, and a snapshot is only its ancestry.
+
+use quiet_mesh_core::quorum_of;
+
+use crate::story::Breach::{self, *};
+use crate::story::Broken::{self, *};
+use crate::story::{Bounds, Fault, Set, each};
+
+/// Proposals, a bit each.
+type Ids = u64;
+
+/// A proposal, and the snapshot that it leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Snapshot {
+    id: Ids,
+    pub run: u8,
+    /// Whether it is of the forced voters.
+    pub is_forced: bool,
+    /// Itself, and all that it builds on.
+    ancestry: Ids,
+    /// Those that a forced change among them has listed as undone.
+    pub undoes: Ids,
+    pub voters: Set,
+    pub joining: Option<Set>,
+    pub members: Set,
+    /// The last that stepped the algorithms' state, and how many steps the state that it encloses lacks.
+    last_step: Ids,
+    unsettled: u8,
+    /// Whether no relay of its quorum had its base.
+    pub is_recovered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Relay {
+    pub snapshot: Option<Snapshot>,
+    /// The one before, which an old disk has.
+    earlier: Option<Snapshot>,
+    knows_commit: bool,
+    /// It has lost what it may have voted for, up to this run.
+    behind_until: Option<u8>,
+    is_unsaved: bool,
+    pub has_entered: bool,
+    pub is_on: bool,
+    pub is_forced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Rover {
+    snapshot: Option<Snapshot>,
+    /// The step after which it has the algorithms' state.
+    state: Ids,
+    pub has_unsaved_outcome: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fleet {
+    pub run: u8,
+    pub relays: Vec<Relay>,
+    pub rovers: Vec<Rover>,
+    /// No station knows these.
+    pub committed: Ids,
+    pub breach: Option<Breach>,
+}
+
+/// One list of acceptors, with the entries that have reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Gathered {
+    pub relays: Set,
+    pub rovers: Set,
+    /// Whether it holds the ordinary change.
+    pub has_change: bool,
+}
+
+/// Who gets a proposal: the relays that save it in time, those of them that hear of a commit, and rovers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Delivered {
+    pub savers: Set,
+    pub knowers: Set,
+    pub rovers: Set,
+}
+
+/// Each run has two ids for the first voters' proposals, and then two for the forced voters'.
+const FORCED: Ids = 0xCCCC_CCCC_CCCC_CCCC;
+
+fn ids_before(run: u8) -> Ids {
+    (1 << (4 * run)) - 1
+}
+
+impl Bounds {
+    pub fn breaks(&self, rule: Broken) -> bool {
+        self.broken == Some(rule)
+    }
+
+    pub fn quorum(&self, voters: Set) -> u32 {
+        match self.breaks(NoSpareDisk) {
+            true => voters.count_ones() / 2 + 1,
+            false => quorum_of(voters.count_ones() as usize) as u32,
+        }
+    }
+
+    fn is_quorum(&self, of: &Snapshot, relays: Set) -> bool {
+        let mut all = [of.voters].into_iter().chain(of.joining);
+        all.all(|voters| (voters & relays).count_ones() >= self.quorum(voters))
+    }
+
+    /// The greater is the newer.
+    fn version(&self, snapshot: Option<Snapshot>) -> Option<(bool, u8)> {
+        snapshot.map(|it| (it.is_forced && !self.breaks(ForcedDoesNotOutrank), it.run))
+    }
+
+    fn newest(&self, all: impl Iterator<Item = Option<Snapshot>>) -> Option<Snapshot> {
+        all.max_by_key(|&it| self.version(it)).flatten()
+    }
+
+    /// No rover's disk is lost here, so their quorum needs none to spare.
+    fn is_most_rovers(&self, rovers: Set) -> bool {
+        2 * rovers.count_ones() > self.rovers.count_ones()
+    }
+}
+
+impl Fleet {
+    /// Run 0 has committed: at all, or before a conversion at all rovers but the first.
+    pub fn new(bounds: &Bounds) -> Fleet {
+        let first = Snapshot {
+            id: 1,
+            run: 0,
+            is_forced: false,
+            ancestry: 1,
+            undoes: 0,
+            voters: bounds.voters,
+            joining: None,
+            members: bounds.rovers,
+            last_step: 1,
+            unsettled: 1,
+            is_recovered: false,
+        };
+        let snapshot = (!bounds.is_converted).then_some(first);
+        let relay = Relay {
+            snapshot,
+            earlier: snapshot,
+            knows_commit: false,
+            behind_until: (bounds.is_converted && bounds.breaks(ConvertedAreBehind)).then_some(1),
+            is_unsaved: false,
+            has_entered: false,
+            is_on: true,
+            is_forced: false,
+        };
+        let rover = |nth| Rover {
+            snapshot: (nth > 0 || !bounds.is_converted).then_some(first),
+            state: Ids::from(nth > 0 || !bounds.is_converted),
+            has_unsaved_outcome: false,
+        };
+        Fleet {
+            run: 0,
+            relays: each(bounds.relays).map(|_| relay).collect(),
+            rovers: each(bounds.rovers).map(rover).collect(),
+            committed: 1,
+            breach: None,
+        }
+    }
+
+    pub fn those(&self, is_meant: impl Fn(&Relay) -> bool) -> Set {
+        (self.relays.iter()).rfold(0, |set, it| set << 1 | Set::from(is_meant(it)))
+    }
+
+    pub fn has_committed(&self, snapshot: &Snapshot) -> bool {
+        self.committed & snapshot.id != 0
+    }
+
+    fn note(&mut self, bounds: &Bounds, breach: Breach, is_so: bool) {
+        self.breach = self
+            .breach
+            .or((is_so && !bounds.excused.contains(&breach)).then_some(breach));
+    }
+
+    pub fn begin_run(&mut self) {
+        self.run += 1;
+        self.relays.iter_mut().for_each(|it| it.is_unsaved = false);
+        self.rovers
+            .iter_mut()
+            .for_each(|it| it.has_unsaved_outcome = false);
+    }
+
+    /// The snapshot that the relays' entries ask for, and then any that rovers hand in.
+    fn bases(&self, bounds: &Bounds, gathered: Gathered, is_forced: bool) -> Vec<Option<Snapshot>> {
+        let named = each(gathered.relays).map(|it| self.relays[it].snapshot);
+        let relays = match bounds.breaks(BuildsOnOlderSnapshot) {
+            true => named.min_by_key(|&it| bounds.version(it)).flatten(),
+            false => bounds.newest(named),
+        };
+        let handed = each(gathered.rovers).map(|it| self.rovers[it].snapshot);
+        let handed = handed.filter(|it| it.is_none_or(|it| is_forced || !it.is_forced));
+        let either = bounds.newest(handed.chain([relays]));
+        if bounds.is_converted && relays.is_none() {
+            let is_enough =
+                bounds.is_most_rovers(gathered.rovers) || bounds.breaks(FirstNeedsNoRoverQuorum);
+            return Vec::from_iter(is_enough.then_some(either));
+        }
+        // A rover's snapshot may name other voters, so it is taken only if relays that have lost theirs get nowhere.
+        let is_recovery = gathered.relays & self.those(|it| it.behind_until.is_some()) != 0;
+        let fallback = (is_recovery || bounds.breaks(RoversAlwaysHandIn)).then_some(either);
+        [relays].into_iter().chain(fallback).collect()
+    }
+
+    /// The `nth` proposal of the run, if these entries are enough for one.
+    pub fn draft(&self, bounds: &Bounds, gathered: Gathered, nth: usize) -> Option<Snapshot> {
+        // The forced configuration has other keys.
+        let is_forced = gathered.relays & self.those(|it| it.is_forced) != 0;
+        if self.those(|it| it.is_forced == is_forced) & gathered.relays != gathered.relays
+            || bounds.breaks(RoversVote) && !bounds.is_most_rovers(gathered.rovers)
+            || bounds.breaks(LongProposalIsRefused) && gathered.rovers == bounds.rovers
+        {
+            return None;
+        }
+        let id = 1 << (4 * usize::from(self.run) + 2 * usize::from(is_forced) + nth);
+        let mut bases = self.bases(bounds, gathered, is_forced).into_iter();
+        bases.find_map(|base| self.draft_on(bounds, gathered, base, id))
+    }
+
+    fn draft_on(
+        &self,
+        bounds: &Bounds,
+        gathered: Gathered,
+        base: Option<Snapshot>,
+        id: Ids,
+    ) -> Option<Snapshot> {
+        let is_forced = id & FORCED != 0;
+        let is_forcing = is_forced && base.is_none_or(|it| !it.is_forced);
+        let holders = gathered.relays & self.those(|it| it.snapshot == base);
+        let is_committed =
+            holders & self.those(|it| it.knows_commit) != 0 || bounds.breaks(VoteMovesUncommitted);
+        let (mut voters, mut joining) = match base.map(|it| (it.voters, it.joining)) {
+            _ if is_forcing => (bounds.relays & !bounds.doomed, None),
+            Some((_, Some(joining))) if is_committed => (joining, None),
+            Some(both) => both,
+            None => (bounds.voters, None),
+        };
+        if let Some(next) = bounds
+            .next_voters
+            .filter(|_| gathered.has_change && !is_forced)
+        {
+            match bounds.breaks(NoJointStep) {
+                true => voters = next,
+                false => joining = joining.or((voters != next).then_some(next)),
+            }
+        }
+
+        // Relays cannot work out a state. Without one the proposal repeats its base, for the rovers to do so.
+        let step = base.map_or(0, |it| it.last_step);
+        let lacked = base.map_or(0, |it| it.unsettled);
+        let has_state = lacked == 0
+            || each(gathered.rovers)
+                .any(|it| self.rovers[it].state == step || bounds.breaks(TakesAnyState));
+        // The first relay is the root. A snapshot that it lacks takes the place of the rows.
+        let is_carried = each(gathered.relays)
+            .next()
+            .is_some_and(|root| holders >> root & 1 == 0);
+        let members = gathered.rovers * Set::from(has_state && !is_carried);
+        let steps = members != 0 || bounds.breaks(EmptyRunSteps);
+
+        // Nobody who is left can say which runs have committed since the base.
+        let since_base =
+            ids_before(self.run) & !ids_before(base.map_or(0, |it| it.run + 1)) & !FORCED;
+        let lists = is_forcing && !bounds.breaks(ListsOnlyKnownRuns);
+        let proposal = Snapshot {
+            id,
+            run: self.run,
+            is_forced,
+            ancestry: id | base.map_or(0, |it| it.ancestry),
+            undoes: base.map_or(0, |it| it.undoes) | if lists { since_base } else { 0 },
+            voters,
+            joining,
+            members,
+            last_step: if steps { id } else { step },
+            unsettled: if has_state { 0 } else { lacked } + u8::from(steps),
+            is_recovered: holders == 0,
+        };
+        let counted = match is_forcing {
+            true => gathered.relays,
+            false => self.counted(bounds, gathered.relays, base, &proposal),
+        };
+        let is_stuck = is_carried && bounds.breaks(SnapshotIsNotCarried);
+        (bounds.is_quorum(&proposal, counted) && !is_stuck).then_some(proposal)
+    }
+
+    /// Those of the `entrants` whose word shows that nothing has committed since `base`.
+    fn counted(
+        &self,
+        bounds: &Bounds,
+        entrants: Set,
+        base: Option<Snapshot>,
+        proposal: &Snapshot,
+    ) -> Set {
+        let behind = self.those(|it| it.behind_until > base.map(|it| it.run));
+        // With all here, one that has kept its disk has the last commit, unless a whole quorum is behind.
+        let mut electorates = [proposal.voters].into_iter().chain(proposal.joining);
+        let has_witness = electorates.all(|it| (it & behind).count_ones() < bounds.quorum(it));
+        let are_all_here = (proposal.voters | proposal.joining.unwrap_or(0)) & !entrants == 0
+            && (has_witness || bounds.breaks(AllHereAlwaysCounts));
+        match are_all_here || bounds.breaks(BehindCounts) {
+            true => entrants,
+            false => entrants & !behind,
+        }
+    }
+
+    /// Notes the entries, and judges the state that the `proposal` was given.
+    pub fn enter(&mut self, bounds: &Bounds, gathered: Gathered, proposal: &Snapshot) {
+        each(gathered.relays)
+            .for_each(|it| self.relays[it].has_entered = !bounds.breaks(EntersTwice));
+        let is_base = |it: &Snapshot| it.ancestry == proposal.ancestry & !proposal.id;
+        let held = (self.relays.iter().map(|it| it.snapshot))
+            .chain(self.rovers.iter().map(|it| it.snapshot));
+        let base = held.flatten().find(is_base).filter(|it| it.unsettled > 0);
+        let lacks = |base: Snapshot| {
+            each(gathered.rovers).all(|it| self.rovers[it].state != base.last_step)
+        };
+        self.note(
+            bounds,
+            WrongState,
+            proposal.members != 0 && base.is_some_and(lacks),
+        );
+    }
+
+    /// Relays save the `proposal` and vote, and rovers take their outcomes from it. Those that `entered` its run did so under its list.
+    pub fn deliver(&mut self, bounds: &Bounds, proposal: Snapshot, entered: Set, to: Delivered) {
+        let takes = |it: &Relay| {
+            it.is_on
+                && it.is_forced == proposal.is_forced
+                && it
+                    .snapshot
+                    .is_none_or(|it| it.run < proposal.run || it.is_forced != proposal.is_forced)
+        };
+        let savers = to.savers & self.those(takes);
+        let commits = bounds.is_quorum(&proposal, savers);
+        let may_go_back = bounds.breaks(VotesUnsaved)
+            || bounds.may(Fault::OldStore)
+            || bounds.may(Fault::OldDisk);
+        for nth in each(savers) {
+            let it = &mut self.relays[nth];
+            it.earlier = it.snapshot.replace(proposal).filter(|_| may_go_back);
+            it.knows_commit = commits && to.knowers >> nth & 1 == 1;
+            (it.behind_until, it.is_unsaved) = (None, bounds.breaks(VotesUnsaved));
+        }
+        let has_failed = bounds
+            .failing_run
+            .is_some_and(|run| proposal.last_step >> (4 * run) & 0xF != 0);
+        let can_settle = match proposal.unsettled {
+            0 => true,
+            1 if has_failed => !bounds.breaks(FailureLeavesNoState),
+            1 => proposal.last_step == proposal.id || !bounds.breaks(NoRepeat),
+            _ => false,
+        };
+        for nth in each(to.rovers) {
+            let it = &mut self.rovers[nth];
+            it.snapshot = bounds.newest([it.snapshot, Some(proposal)].into_iter());
+            it.state = if can_settle {
+                proposal.last_step
+            } else {
+                it.state
+            };
+            it.has_unsaved_outcome = commits && bounds.breaks(TellsUnsaved);
+        }
+        if commits {
+            let told_counted = if bounds.breaks(TrustsItsEntry) {
+                entered
+            } else {
+                proposal.members
+            };
+            self.note(
+                bounds,
+                WrongOutcome,
+                (told_counted ^ proposal.members) & to.rovers != 0,
+            );
+            self.commit(bounds, &proposal);
+        }
+    }
+
+    fn commit(&mut self, bounds: &Bounds, proposal: &Snapshot) {
+        let earlier = self.committed & ids_before(proposal.run);
+        let lost = earlier & !proposal.ancestry & !proposal.undoes;
+        self.note(bounds, TwoResults, self.committed != earlier);
+        self.note(
+            bounds,
+            ForcedRunUndone,
+            proposal.is_forced && lost & FORCED != 0,
+        );
+        self.note(bounds, RunUndone, lost != 0);
+        self.committed |= proposal.id;
+    }
+
+    /// Each fault ends in a new start.
+    pub fn strike(&mut self, bounds: &Bounds, fault: Fault, nth: usize, is_in_run: bool) {
+        let (run, it) = (self.run, &mut self.relays[nth]);
+        if it.is_unsaved || matches!(fault, Fault::OldStore | Fault::OldDisk) {
+            (it.snapshot, it.knows_commit, it.is_unsaved) = (it.earlier, false, false);
+        }
+        if fault == Fault::LostDisk {
+            (it.snapshot, it.earlier, it.knows_commit) = (None, None, false);
+        }
+        let is_noticed =
+            fault == Fault::LostDisk || fault == Fault::OldStore && !bounds.breaks(OneFile);
+        it.behind_until = (is_noticed || it.behind_until.is_some()).then_some(run);
+        it.has_entered = is_in_run && !bounds.breaks(EntersInRunOfStart);
+    }
+
+    pub fn restart_rover(&mut self, bounds: &Bounds, nth: usize) {
+        self.note(bounds, WrongOutcome, self.rovers[nth].has_unsaved_outcome);
+    }
+}
+
+impl Bounds {
+    pub fn may(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|&(it, _)| it == fault)
+    }
+}
