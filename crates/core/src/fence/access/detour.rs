@@ -33,6 +33,7 @@ pub(super) fn detour(
     station: Index,
     root: Option<Index>,
     down: &[Index],
+    least_pace: usize,
 ) -> Option<u64> {
     let shore_m = SHORE * layout.fence().design.reach_m;
     let gap = widest_gap(layout, station, down, shore_m)?;
@@ -71,11 +72,46 @@ pub(super) fn detour(
         pieces: u32::MAX * u32::from(is_source(it)),
     };
     let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
-    for cycle in 0..2 {
-        flow(layout, &mut nodes, ashore, cycle > 0);
+    if v(64) { std::println!("NEED {least_pace}"); }
+    if v(1) || v(32) && pace_of_waves(layout, &nodes, ashore, root, down) * 10 >= least_pace * t() {
+        return None;
     }
-    (0..ashore).for_each(|it| adopt(layout, &mut nodes, it));
+    for cycle in 0..2 {
+        flow(layout, &mut nodes, ashore, root, cycle > 0);
+    }
+    if v(128) {let mut taken=0; (0..ashore).for_each(|it| adopt2(layout, &mut nodes, ashore, it, &mut taken));} else {(0..ashore).for_each(|it| adopt(layout, &mut nodes, it));}
     Some(nodes[own].turns)
+}
+
+fn v(b:u32)->bool{ static V:std::sync::LazyLock<u32>=std::sync::LazyLock::new(||std::env::var("V").map_or(0,|x|x.parse().unwrap())); *V&b!=0 }
+fn t()->usize{ static V:std::sync::LazyLock<usize>=std::sync::LazyLock::new(||std::env::var("T").map_or(0,|x|x.parse().unwrap())); *V }
+
+/// The pieces that two cycles bring to each listener of the first `ashore` nodes, if the nearest takes the turns
+/// of each that is `down`, as it does with no detour.
+fn pace_of_waves(layout: &Layout, nodes: &[Node], ashore: usize, root: Option<Index>, down: &[Index]) -> usize {
+    let mut turns = Vec::from_iter(nodes.iter().map(|it| it.turns));
+    for &gone in down {
+        let is_near = |&it: &usize| layout.apart_m(gone, nodes[it].station) < layout.fence().design.reach_m;
+        let claim = |&it: &usize| (layout.unlikeness_m(gone, nodes[it].station) as u64, nodes[it].station);
+        if let Some(heir) = (0..ashore).filter(is_near).min_by_key(claim) {
+            turns[heir] |= layout.turns(gone);
+        }
+    }
+    // The launch has brought every piece to those that hear the root.
+    let mut pieces = Vec::from_iter(nodes.iter().map(|it| it.pieces));
+    let launcher = root.map_or(nodes.first(), |root| nodes.iter().find(|it| it.station == root));
+    (launcher.iter().flat_map(|it| &it.links)).for_each(|&it| pieces[it] = u32::MAX);
+    for slot in 0..2 * CYCLE {
+        let mut gains = vec![None; nodes.len()];
+        for speaker in (0..nodes.len()).filter(|&it| turns[it] >> (slot % CYCLE) & 1 == 1) {
+            for &it in nodes[speaker].links.iter().chain([&speaker]) {
+                gains[it] = Some(gains[it].is_none() && pieces[speaker] > pieces[it]);
+            }
+        }
+        (pieces.iter_mut().zip(gains)).for_each(|(held, gain)| *held += u32::from(gain == Some(true)));
+    }
+    let listeners = (0..ashore).filter(|&it| nodes[it].is_listener);
+    listeners.map(|it| pieces[it]).min().unwrap_or(u32::MAX) as usize
 }
 
 /// A listener hands its rows to those within half a reach. If none of them has turns, it takes the
@@ -95,6 +131,22 @@ fn adopt(layout: &Layout, nodes: &mut [Node], nth: usize) {
     }
 }
 
+fn adopt2(layout: &Layout, nodes: &mut [Node], free: usize, nth: usize, taken: &mut u64) {
+    let (fence, station) = (layout.fence(), nodes[nth].station);
+    let path_m = |it: &Node| fence.path_m(it.station, station);
+    let takes_rows = |it: &Node| it.turns.count_ones() > 3 && path_m(it) < (if v(512) {0.35} else {0.45}) * fence.design.reach_m;
+    if !nodes[nth].is_listener || nodes.iter().any(takes_rows) { return; }
+    let part = if v(256) {8} else {16};
+    for first in (0..CYCLE).step_by(part) {
+        let nearest = |slot: usize, nodes: &[Node]| nodes.iter().filter(|it| it.turns >> slot & 1 == 1).map(|it| path_m(it) as u64).min().unwrap_or(u64::MAX);
+        let far = (2.0*fence.design.reach_m) as u64;
+        let slot = (first..first + part).max_by_key(|&slot| (*taken >> slot & 1 == 0, nearest(slot, &nodes[free..]).min(far), nearest(slot, &nodes[..free]))).unwrap();
+        *taken |= 1 << slot;
+        for it in nodes[..free].iter_mut().filter(|it| layout.apart_m(it.station, station) < (if v(1024) {2.0} else {APART[0]}) * fence.design.reach_m) { it.turns &= !(1 << slot); }
+        nodes[nth].turns |= 1 << slot;
+    }
+}
+
 struct Node {
     station: Index,
     links: Vec<usize>,
@@ -106,7 +158,9 @@ struct Node {
 
 /// Plays one cycle, and chooses the turns of the first `free` nodes so that the oldest piece moves first.
 /// Once `is_settled`, a guard that passed nothing on is no longer waited for.
-fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
+fn flow(layout: &Layout, nodes: &mut [Node], free: usize, root: Option<Index>, is_settled: bool) {
+    let at=nodes.iter().position(|it|Some(it.station)==root);
+    let by_root=Vec::from_iter(nodes.iter().map(|it|v(2048)&&at.is_some_and(|r|it.links.contains(&r))));
     let matters =
         |(nth, it): (usize, &Node)| it.is_listener || nth < free && (!is_settled || it.turns != 0);
     let matters = Vec::from_iter(nodes.iter().enumerate().map(matters));
@@ -117,11 +171,12 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
         // For each that is reached, whether it gains a piece.
         let mut gains = vec![None; nodes.len()];
         let mut keen = Vec::from_iter(0..free);
+        if v(2) { keen.retain(|&it| nodes[it].turns & bit >> 1 == 0); }
         loop {
             for speaker in speakers.drain(..) {
                 let least_m = APART[usize::from(speaker >= free)] * layout.fence().design.reach_m;
                 keen.retain(|&it| {
-                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m
+                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m && !(by_root[it]&&by_root[speaker])
                 });
                 for &it in nodes[speaker].links.iter().chain([&speaker]) {
                     gains[it] =
@@ -139,8 +194,10 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
                     .map(change)
                     .sum()
             };
-            let Some((1.., best)) = keen.iter().map(|&it| (worth(it), it)).max() else {
-                break;
+            let best = match keen.iter().map(|&it| (worth(it), it)).max() {
+                Some((1.., best)) => best,
+                _ if v(4) => match keen.iter().copied().filter(|&it| nodes[it].is_listener && worth(it) == 0).min_by_key(|&it| nodes[it].turns.count_ones()) { Some(it) => it, None => break },
+                _ => break,
             };
             nodes[best].turns |= bit;
             speakers.push(best);

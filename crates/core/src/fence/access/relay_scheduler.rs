@@ -265,11 +265,12 @@ impl RelayScheduler {
     }
 
     /// Makes up for those that are down: before the naming, and again once that has told it the `root`.
-    pub fn take_turns(&mut self, root: Option<Index>) {
+    pub fn take_turns(&mut self, timetable: &Timetable, root: Option<Index>) {
         if self.roll_call.is_outnumbered() {
             return;
         }
-        let detour = detour(&self.layout, self.station, root, &self.roll_call.down());
+        let (down, least_pace) = (self.roll_call.down(), timetable.least_pace());
+        let detour = detour(&self.layout, self.station, root, &down, least_pace);
         self.turns = detour.unwrap_or_else(|| self.roll_call.turns());
     }
 

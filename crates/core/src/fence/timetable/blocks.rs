@@ -8,6 +8,7 @@ use super::load::{ANNOUNCEMENT_LEN, Load};
 use super::shape::Shape;
 use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, ROUNDS, SLOTS_A_HOP, Sizing};
 use super::stage::{Block, RAISES, Stage};
+use super::waves::CYCLE;
 use crate::fence::ROLL;
 use crate::fence::frames::{self, ACCEPTORS, Format, Frame, PASSES, RowList};
 use crate::{Run, Slot, TAG_LEN};
@@ -27,6 +28,7 @@ pub struct Timetable {
     budget: Budget,
     /// The frames that all votes fill.
     vote_frames: usize,
+    least_pace: usize,
     blocks: Vec<Block>,
 }
 
@@ -53,6 +55,8 @@ impl Timetable {
             contests: sizing.contests(),
             budget,
             vote_frames: count.frames,
+            // A third more, since frames are lost.
+            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
             blocks: Vec::new(),
         };
         it.silence();
@@ -202,6 +206,11 @@ impl Timetable {
     /// Whether a few of any quorum's cells can be spared from bringing the snapshot.
     pub(crate) fn has_many_cells(&self) -> bool {
         self.sizing.has_many_cells()
+    }
+
+    /// The [pace](Shape::pace) below which a usual proposal would not cross in its time.
+    pub(crate) fn least_pace(&self) -> usize {
+        self.least_pace
     }
 
     /// The contests of a run.

@@ -75,6 +75,8 @@ pub(crate) struct Budget {
 
 pub(super) struct SpreadSize {
     pub piece_len: usize,
+    /// Those of a usual proposal.
+    pub pieces: usize,
     pub launch_slots: usize,
     pub slots: usize,
 }
@@ -255,6 +257,7 @@ impl Sizing {
         let least = self.crossing(0) + SLOTS_A_TURN / 4 * (usual + 2).min(12);
         Some(SpreadSize {
             piece_len,
+            pieces: usual,
             launch_slots: pieces(self.load.longest_proposal())?,
             slots: crossing.max(least),
         })

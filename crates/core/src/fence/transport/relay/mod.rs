@@ -153,7 +153,7 @@ impl Relay {
         }
         if block.stage != Watch && context.timetable.blocks()[block.index - 1].stage == Watch {
             self.scheduler
-                .take_turns(self.naming.outcome().map(|it| it.root));
+                .take_turns(&context.timetable, self.naming.outcome().map(|it| it.root));
             self.hearsay = Hearsay::new(context.station);
         }
         let is_again = block.nth > 0;
@@ -165,7 +165,7 @@ impl Relay {
                     .conclude(context, scheduler, hearsay, self.announcement);
                 self.naming.consider(own);
             }
-            Naming => self.scheduler.take_turns(None),
+            Naming => self.scheduler.take_turns(&context.timetable, None),
             Invitations => {
                 self.hearsay = Hearsay::new(context.station);
                 (self.roll.unlisted(context))
