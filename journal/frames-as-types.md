@@ -44,3 +44,8 @@ stations crash or pause in each run, and 20% of the rovers move.
 
 A scenario cannot give orders. So a scratch test gave one in each of 14 runs, with an announcement and two rovers that missed three results, to fleets of 8, 60 and
 330 rovers, before and after. The hashes of all 438,826 receptions were equal.
+
+## What it costs
+
+`simulate` of 8 runs of 800 rovers, in release builds by turns on an idle machine, took 12.20 s before and 12.24 s after, at the median of five. The ranges were 11.60 to 13.26 s and 11.53 to 13.27 s.
+The firmware has about 4 kB more code, at 654 kB.

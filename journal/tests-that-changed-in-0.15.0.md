@@ -54,3 +54,6 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `replaced_hardware_that_returns_keeps_the_total_…`, of this release | It expects the total to be dropped and listed, until it comes again | [Keeping it undid corrections](running-totals.md#what-follows-from-it). The sum and the list are exact |
 | `an_image_on_another_machine_votes_only_…`, of this release | Its control no longer runs `bind`, which is now always a move | The control still commits on the folder's own machine |
 | The fence tests of `tests/modem.rs` | Each modem repeats its clock while the others are plugged in. On a busy machine that took over the 10 s after which a station gives a silent modem up | Only the set-up changed |
+| `known_issue_a_flood_costs_no_rover_where_powers_add`, `known_issue_so_it_is_while_a_side_canyon_…` | They pass with the mended detour, so they have lost their prefixes and their `should_panic` | Their bodies are the same |
+| `the_frames_of_two_runs_are_pinned` | It has the hash of layout 23 | The layout is part of the frames' key |
+| `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |

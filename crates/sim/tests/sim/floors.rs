@@ -89,8 +89,7 @@ fn a_floor_is_counted_beside_another_whose_relays_are_all_down() {
 
 /// The root is then in the far half, which the old floor only just hears.
 #[test]
-#[should_panic(expected = "it commits")]
-fn known_issue_so_it_is_while_a_side_canyon_is_fenced_from_its_far_end() {
+fn so_it_is_while_a_side_canyon_is_fenced_from_its_far_end() {
     let rovers = Vec::from_iter((0..15).map(|it| (f64::from(50 + 100 * it), 0.0)));
     let mut scenario = fenced(
         &[&[(0.0, 0.0), (1_500.0, 0.0)]],

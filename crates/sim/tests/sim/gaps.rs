@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
-use quiet_mesh_core::{Ground, GroundPoint, Place, Role, StationId};
+use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId};
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
 use serde_json::json;
 
-use crate::fence::{canyon, counted, decision, fleet};
+use crate::fence::{canyon, counted, decision, fleet, play_until};
 use crate::roots::impair;
 
 fn at((x_m, y_m): (f64, f64)) -> Place {
@@ -160,4 +160,56 @@ fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without(
         }
         heard.iter().for_each(|it| assert_eq!(*it, levels));
     }
+}
+
+/// Floods each stretch of `listeners` in turn. Returns, for those that leave a quorum with reservations, the
+/// first listener of each after which one of those rovers was not counted, or not told.
+fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -> Vec<usize> {
+    let mut all = scenario.west_to_east(Role::Relay);
+    all.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
+    let mut tried = 0;
+    let costs_rovers = |&(_, down): &(usize, &[StationId])| {
+        let mut sim = fleet(scenario);
+        down.iter().for_each(|&id| sim.crash(id));
+        play_until(&mut sim, PhaseKind::Blobs);
+        let mut admitted = scenario.rovers();
+        admitted.retain(|&id| !sim[id].node.reservations().is_empty());
+        let (run, is_quorum) = (
+            sim.play_run(&mut ()),
+            admitted.len() >= sim.fleet().quorum(),
+        );
+        tried += usize::from(is_quorum);
+        let is_counted =
+            |&id: &StationId| decision(&sim, id, run).is_some_and(|it| !it.excluded.contains(&id));
+        is_quorum && !admitted.iter().all(is_counted)
+    };
+    let floods = all.windows(listeners).enumerate().step_by(step);
+    let costly = Vec::from_iter(floods.filter(costs_rovers).map(|(first, _)| first));
+    assert!(tried >= 3, "too few floods leave a quorum");
+    costly
+}
+
+/// The root reaches nearly all of such a fence, so a detour once gave it every slot, and it heard nobody.
+#[test]
+fn a_flood_on_a_short_fence_costs_no_rover_that_has_entered() {
+    for (length_m, listeners) in [(2_200.0, 8), (3_000.0, 9), (4_000.0, 11)] {
+        let costly = floods_that_cost_rovers(&canyon(30, length_m, 1), listeners, 1);
+        assert_eq!(costly, [0; 0], "{length_m} m");
+    }
+}
+
+/// The waves cannot take so long a proposal past so wide a gap, so these rows must come in by a detour.
+#[test]
+fn rows_come_in_from_both_ends_of_a_detour() {
+    assert_eq!(
+        floods_that_cost_rovers(&canyon(300, 4_000.0, 1), 14, 2),
+        [0; 0]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_a_flood_of_two_kilometres_costs_no_rover_that_has_entered() {
+    let costly = floods_that_cost_rovers(&canyon(300, 8_000.0, 1), 17, 4);
+    assert!(costly.is_empty(), "the flood has cost rovers: {costly:?}");
 }

@@ -204,8 +204,7 @@ fn known_issue_a_flood_in_the_gather_costs_no_rover_in_a_shorter_period() {
 }
 
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_a_flood_costs_no_rover_where_powers_add() {
+fn a_flood_costs_no_rover_where_powers_add() {
     let mut scenario = canyon(450, 7_500.0, 1);
     let ground = &mut scenario.impairments;
     (ground.channel, ground.shadowing) = (quiet_mesh_scenario::Channel::Sinr, 0.42);

@@ -3,6 +3,8 @@
 //! Often one guard alone reaches both shores, and it needs a quarter of all slots. So the stations round
 //! the gap leave the waves, and each works out the same new turns for all of them, from the same list
 //! of who is down. That list comes from fixed stations alone.
+//!
+//! A detour has few speakers, so it bears less than the waves do. It is taken only where they are too slow.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -27,7 +29,13 @@ const SHORE: f64 = 1.6;
 /// would often do outward, but the same turns played backward must carry rows inward.
 const APART: [f64; 2] = [1.5, 1.4];
 
-/// The turns of `station` in a cycle, if it is near a gap.
+/// In reaches. A listener's first turns hand its rows to those so near.
+const FIRST_TURNS: f64 = 0.45;
+
+/// One that has no speaker so near gets a slot of its own in every so many. Those within two reaches give that up.
+const SLOTS_A_HANDOVER: usize = 16;
+
+/// The turns of `station` in a cycle, if it is near a gap that the waves do not pass at the `least_pace`.
 pub(super) fn detour(
     layout: &Layout,
     station: Index,
@@ -69,38 +77,52 @@ pub(super) fn detour(
         station: it,
         turns: layout.turns(it),
         is_listener: layout.colour(it).is_some(),
+        hears_root: root.is_some_and(|root| layout.links(root).contains(&it)),
         pieces: u32::MAX * u32::from(is_source(it)),
     };
     let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
-    if v(64) { std::println!("NEED {least_pace}"); }
-    if v(1) || v(32) && pace_of_waves(layout, &nodes, ashore, root, down) * 10 >= least_pace * t() {
+    if pace_of_waves(layout, &nodes, ashore, down, root.unwrap_or(all[0])) >= least_pace {
         return None;
     }
     for cycle in 0..2 {
-        flow(layout, &mut nodes, ashore, root, cycle > 0);
+        flow(layout, &mut nodes, ashore, cycle > 0);
     }
-    if v(128) {let mut taken=0; (0..ashore).for_each(|it| adopt2(layout, &mut nodes, ashore, it, &mut taken));} else {(0..ashore).for_each(|it| adopt(layout, &mut nodes, it));}
+    (0..ashore).fold(0, |taken, it| {
+        taken | give_turns(layout, &mut nodes, ashore, it, taken)
+    });
     Some(nodes[own].turns)
 }
 
-fn v(b:u32)->bool{ static V:std::sync::LazyLock<u32>=std::sync::LazyLock::new(||std::env::var("V").map_or(0,|x|x.parse().unwrap())); *V&b!=0 }
-fn t()->usize{ static V:std::sync::LazyLock<usize>=std::sync::LazyLock::new(||std::env::var("T").map_or(0,|x|x.parse().unwrap())); *V }
-
 /// The pieces that two cycles bring to each listener of the first `ashore` nodes, if the nearest takes the turns
 /// of each that is `down`, as it does with no detour.
-fn pace_of_waves(layout: &Layout, nodes: &[Node], ashore: usize, root: Option<Index>, down: &[Index]) -> usize {
+fn pace_of_waves(
+    layout: &Layout,
+    nodes: &[Node],
+    ashore: usize,
+    down: &[Index],
+    launcher: Index,
+) -> usize {
     let mut turns = Vec::from_iter(nodes.iter().map(|it| it.turns));
     for &gone in down {
-        let is_near = |&it: &usize| layout.apart_m(gone, nodes[it].station) < layout.fence().design.reach_m;
-        let claim = |&it: &usize| (layout.unlikeness_m(gone, nodes[it].station) as u64, nodes[it].station);
+        let is_near =
+            |&it: &usize| layout.apart_m(gone, nodes[it].station) < layout.fence().design.reach_m;
+        let claim = |&it: &usize| {
+            (
+                layout.unlikeness_m(gone, nodes[it].station) as u64,
+                nodes[it].station,
+            )
+        };
         if let Some(heir) = (0..ashore).filter(is_near).min_by_key(claim) {
             turns[heir] |= layout.turns(gone);
         }
     }
-    // The launch has brought every piece to those that hear the root.
-    let mut pieces = Vec::from_iter(nodes.iter().map(|it| it.pieces));
-    let launcher = root.map_or(nodes.first(), |root| nodes.iter().find(|it| it.station == root));
-    (launcher.iter().flat_map(|it| &it.links)).for_each(|&it| pieces[it] = u32::MAX);
+    // The launch has brought every piece to those that hear the `launcher`.
+    let is_launched = |it: &Node| layout.links(launcher).contains(&it.station);
+    let mut pieces = Vec::from_iter(
+        nodes
+            .iter()
+            .map(|it| it.pieces.max(u32::MAX * u32::from(is_launched(it)))),
+    );
     for slot in 0..2 * CYCLE {
         let mut gains = vec![None; nodes.len()];
         for speaker in (0..nodes.len()).filter(|&it| turns[it] >> (slot % CYCLE) & 1 == 1) {
@@ -108,43 +130,53 @@ fn pace_of_waves(layout: &Layout, nodes: &[Node], ashore: usize, root: Option<In
                 gains[it] = Some(gains[it].is_none() && pieces[speaker] > pieces[it]);
             }
         }
-        (pieces.iter_mut().zip(gains)).for_each(|(held, gain)| *held += u32::from(gain == Some(true)));
+        (pieces.iter_mut().zip(gains))
+            .for_each(|(held, gain)| *held += u32::from(gain == Some(true)));
     }
     let listeners = (0..ashore).filter(|&it| nodes[it].is_listener);
     listeners.map(|it| pieces[it]).min().unwrap_or(u32::MAX) as usize
 }
 
-/// A listener hands its rows to those within half a reach. If none of them has turns, it takes the
-/// four that disturb least.
-fn adopt(layout: &Layout, nodes: &mut [Node], nth: usize) {
+/// The flow gives no turn to a listener that passes nothing outward, but its rows must still go in. If no speaker
+/// hears its first turns, it takes slots that are not `taken` by its like from the first `free` nodes. Returns them.
+fn give_turns(layout: &Layout, nodes: &mut [Node], free: usize, nth: usize, taken: u64) -> u64 {
     let (fence, station) = (layout.fence(), nodes[nth].station);
-    let path_m = |it: &Node| fence.path_m(it.station, station);
-    let takes_rows =
-        |it: &Node| it.turns.count_ones() > 3 && path_m(it) < 0.45 * fence.design.reach_m;
-    if nodes[nth].is_listener && !nodes.iter().any(takes_rows) {
-        let mut slots = Vec::from_iter(0..CYCLE);
-        slots.sort_by_cached_key(|slot| {
-            let speakers = nodes.iter().filter(|it| it.turns >> slot & 1 == 1);
-            speakers.map(|it| -path_m(it) as i64).max()
-        });
-        nodes[nth].turns |= slots[..4].iter().map(|it| 1 << it).sum::<u64>();
+    let (path_m, reach_m) = (
+        |it: &Node| fence.path_m(it.station, station),
+        fence.design.reach_m,
+    );
+    let takes_rows = |it: &Node| it.turns.count_ones() > 3 && path_m(it) < FIRST_TURNS * reach_m;
+    if !nodes[nth].is_listener || nodes.iter().any(takes_rows) {
+        return 0;
     }
-}
-
-fn adopt2(layout: &Layout, nodes: &mut [Node], free: usize, nth: usize, taken: &mut u64) {
-    let (fence, station) = (layout.fence(), nodes[nth].station);
-    let path_m = |it: &Node| fence.path_m(it.station, station);
-    let takes_rows = |it: &Node| it.turns.count_ones() > 3 && path_m(it) < (if v(512) {0.35} else {0.45}) * fence.design.reach_m;
-    if !nodes[nth].is_listener || nodes.iter().any(takes_rows) { return; }
-    let part = if v(256) {8} else {16};
-    for first in (0..CYCLE).step_by(part) {
-        let nearest = |slot: usize, nodes: &[Node]| nodes.iter().filter(|it| it.turns >> slot & 1 == 1).map(|it| path_m(it) as u64).min().unwrap_or(u64::MAX);
-        let far = (2.0*fence.design.reach_m) as u64;
-        let slot = (first..first + part).max_by_key(|&slot| (*taken >> slot & 1 == 0, nearest(slot, &nodes[free..]).min(far), nearest(slot, &nodes[..free]))).unwrap();
-        *taken |= 1 << slot;
-        for it in nodes[..free].iter_mut().filter(|it| layout.apart_m(it.station, station) < (if v(1024) {2.0} else {APART[0]}) * fence.design.reach_m) { it.turns &= !(1 << slot); }
-        nodes[nth].turns |= 1 << slot;
+    let nearest_m = |nodes: &[Node], bit: u64| {
+        let speakers = nodes.iter().filter(|it| it.turns & bit != 0);
+        speakers
+            .map(|it| path_m(it) as u64)
+            .min()
+            .unwrap_or(u64::MAX)
+    };
+    // The waves beyond the shore cannot give way, so they count first.
+    let quiet = |&bit: &u64| {
+        let waves_m = nearest_m(&nodes[free..], bit).min((2.0 * reach_m) as u64);
+        (taken & bit == 0, waves_m, nearest_m(&nodes[..free], bit))
+    };
+    let quietest = |first: usize| {
+        (first..first + SLOTS_A_HANDOVER)
+            .map(|slot| 1 << slot)
+            .max_by_key(quiet)
+    };
+    let turns: u64 = (0..CYCLE)
+        .step_by(SLOTS_A_HANDOVER)
+        .filter_map(quietest)
+        .sum();
+    for other in &mut nodes[..free] {
+        if layout.apart_m(other.station, station) < 2.0 * reach_m {
+            other.turns &= !turns;
+        }
     }
+    nodes[nth].turns |= turns;
+    turns
 }
 
 struct Node {
@@ -152,15 +184,14 @@ struct Node {
     links: Vec<usize>,
     turns: u64,
     is_listener: bool,
+    hears_root: bool,
     /// How much it holds of an endless message from the centre.
     pieces: u32,
 }
 
 /// Plays one cycle, and chooses the turns of the first `free` nodes so that the oldest piece moves first.
 /// Once `is_settled`, a guard that passed nothing on is no longer waited for.
-fn flow(layout: &Layout, nodes: &mut [Node], free: usize, root: Option<Index>, is_settled: bool) {
-    let at=nodes.iter().position(|it|Some(it.station)==root);
-    let by_root=Vec::from_iter(nodes.iter().map(|it|v(2048)&&at.is_some_and(|r|it.links.contains(&r))));
+fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
     let matters =
         |(nth, it): (usize, &Node)| it.is_listener || nth < free && (!is_settled || it.turns != 0);
     let matters = Vec::from_iter(nodes.iter().enumerate().map(matters));
@@ -171,12 +202,13 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, root: Option<Index>, i
         // For each that is reached, whether it gains a piece.
         let mut gains = vec![None; nodes.len()];
         let mut keen = Vec::from_iter(0..free);
-        if v(2) { keen.retain(|&it| nodes[it].turns & bit >> 1 == 0); }
         loop {
             for speaker in speakers.drain(..) {
                 let least_m = APART[usize::from(speaker >= free)] * layout.fence().design.reach_m;
                 keen.retain(|&it| {
-                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m && !(by_root[it]&&by_root[speaker])
+                    // Played backward, two of the root's neighbours would deafen it, however far apart they are.
+                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m
+                        && !(nodes[it].hears_root && nodes[speaker].hears_root)
                 });
                 for &it in nodes[speaker].links.iter().chain([&speaker]) {
                     gains[it] =
@@ -194,10 +226,8 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, root: Option<Index>, i
                     .map(change)
                     .sum()
             };
-            let best = match keen.iter().map(|&it| (worth(it), it)).max() {
-                Some((1.., best)) => best,
-                _ if v(4) => match keen.iter().copied().filter(|&it| nodes[it].is_listener && worth(it) == 0).min_by_key(|&it| nodes[it].turns.count_ones()) { Some(it) => it, None => break },
-                _ => break,
+            let Some((1.., best)) = keen.iter().map(|&it| (worth(it), it)).max() else {
+                break;
             };
             nodes[best].turns |= bit;
             speakers.push(best);

@@ -55,11 +55,12 @@ fn pin_layout(name: &str, layout: &Layout) {
     let waves = Vec::from_iter(stations().map(|it| (layout.turns(it), layout.rank(it))));
     pin_hash(&format!("{name}-waves"), &(waves, layout.shape()));
     // A flood far out, and one beside the root.
-    let detours = [40..48, 104..113].map(|flood| {
+    let detours = [40..52, 104..116].map(|flood| {
         let down = Vec::from_iter(flood);
-        let turns = Vec::from_iter(stations().map(|it| detour(layout, it, Some(102), &down)));
-        assert!(turns.iter().flatten().count() > 20);
-        turns
+        let turns =
+            |pace| Vec::from_iter(stations().map(|it| detour(layout, it, Some(102), &down, pace)));
+        assert!(turns(usize::MAX).iter().flatten().count() > 20);
+        [5, 10, 20, 40, usize::MAX].map(turns)
     });
     pin_hash(&format!("{name}-detours"), &detours);
 }
