@@ -17,12 +17,12 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `mishaps`, `old_folders` | Rewritten for copies of any age | They try each shut-out folder's keys on each later announcement, where they used to read a refusal. `mishaps` no longer runs two commands at once, which `commands_that_overlap_…` and the seasons do |
 | Tests that `rekey` refuses a first run as too soon | Removed, or take the run from `fleet retire` | Such an epoch now begins late |
 | `a_fleet_in_which_0_3_0_took_an_epoch_back_…`, `retiring_rovers_that_are_gone_ends_the_wait_…` | The first goes by hand, and the second is removed | Hardware that may have a twin is refused any announcement. A folder with no history no longer adds guessed votes, which only allowed for a roster that was taken back |
-| `rovers_are_added_and_the_ground_grows_…` | Its move may take five runs | **It is less strict.** The ledger takes it over 1,500 bytes. It still loses no run, and thefts are still held to three |
+| `rovers_are_added_and_the_ground_grows_…` | Its move may take five runs, as may those of three other tests | **It is less strict.** The ledger lengthens a move. It still loses no run, and thefts are still held to three |
 | The tests of `dropped` in `forced` | The old hardware comes back by a second `--replace` | The same answers are asserted |
 | `a_fleet_with_most_rovers_gone_…`, `one_epoch_doubles_the_rovers_…`, and others that changed `period_s` on the side | They start with a period that holds the longer run, or change `save_ms` | The timetable still changes |
 | `tests/epochs/seasons` | Removed | `faults/season` now also plays epochs by hand, catch-ups and added algorithms. `fleet-of-0.14.0.sh` plays the upgrade |
 | `a_theft_takes_three_runs_though_another_change_came_a_run_before`, `a_theft_in_every_run_…` | The first is a known issue, and the second is removed | **The promise is weaker:** a theft waits for a change under way |
-| `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept` | Removed | **Nothing replaces it,** though a store of 0.14.0 may hold such a tally |
+| `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept` | It is the core's `the_tally_of_a_rover_that_the_roster_has_lost_is_kept` | No command makes such an epoch now. **It checks the rows alone,** where the old one played a fleet |
 | `an_operator_key_that_was_replaced_…` | Its control is a station that has had no new key | The forgery is refused as before. **A station that holds an epoch by hand now refuses the true epoch before it too** |
 | The judge of `faults/season` | It has no rules for skipped numbers and remade epochs. A command may fail while it waits, if its station has a fault or the clock is held | A skipped number now stops the play. Such a command must succeed when it is repeated, every change must begin, and a theft that did not wait must be due with the third run |
 | Tests of orders that expected `withdrawn` at once, and the clients of both seasons | They expect `withdrawing` then | The seasons still fail if a run carries an order after that answer. `check` now fails a run that carries a `withdrawn` order after a lost disk too |

@@ -55,3 +55,17 @@ Once the first is in force, the same words shut the spare out. That errs toward 
 - That the period is `period_s`. It is the least multiple of that which holds a run, so a fleet with `period_s = 1` changed its period whenever its run crossed a second. The period that is kept is the real one, and such a fleet cannot grow past it.
 - That a theft which goes ahead may say that the other change "is dropped". If its station is cut off, the other begins instead. The judge of 0.14.0 believed the same words, and so failed seed 914000117, where the fleet was cut just after such a theft. The crew of `faults/season` now waits to see which of the two commits.
 - That one clear part of the period is enough. Sparing only the parent put the third timetable on the first, where interleaving would have spared both.
+
+## Seasons
+
+New seeds on real processes, with no fault spared, on a machine whose load was 2 to 15 times its cores. None had a rest, and none has been played since the last fixes below.
+
+| Stations | Seasons | Passed | Cause of a failure, and its seeds | State |
+|---|---|---|---|---|
+| Before their state machine; 9 of them held to 99% of progress, and 7 short | 16 | 14 | A command that was waiting failed when its station's socket was remade (206, and one of 150000008 and 9) | Fixed: it tries for 10 s |
+| With it (768e323e), seeds 150000101 to 111 | 11 | 2 | A station caught up with one epoch in the last run before the next, and sat that run out (103, 104, 109, 111). Commands that queue make a change every second run | The last beacon carries the next epoch again |
+| | | | Bare MQTT sent no date, and got `unknown` after a lost log (101, 103, 104) | The season's client dates its inputs now |
+| | | | A run aborted with `fetching-book` after one rover's fault (101, 105, 111) | Not traced further |
+| | | | A command that had waited found its station without the time, in mid-changeover (102) | Fixed: it waits for that too |
+| | | | A correction was refused as of an old season, after an old image (108) and after a gateway's old state (110) | Not traced further |
+| | | | An input with a receipt ended `unknown`, after a lost log and a restart of the whole fleet (101) | Not traced |

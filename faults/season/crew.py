@@ -15,7 +15,7 @@ from .site import LONGEST_WAIT_S, Machine, Site
 
 FLEET = Path("operator/fleet")
 BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
-# These need the fleet to themselves.
+# These need the fleet to themselves. The crew and the judge know "rest" too, but no season has tried it.
 ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600

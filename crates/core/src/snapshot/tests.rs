@@ -266,6 +266,25 @@ fn a_snapshot_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_on
     assert_eq!(follows(&sound), Ok(Some(23)));
 }
 
+/// An earlier release could take back the epoch that had added a rover.
+#[test]
+fn the_tally_of_a_rover_that_the_roster_has_lost_is_kept() {
+    let (larger, last) = (fleet(&["census"]), ROVERS - 1);
+    let mut rows = super::rows::Rows::new(&larger, &[]);
+    let mut row = rows.get(last);
+    (row.name.run, row.values[0]) = (Some(3), 1000);
+    rows.set(last, row);
+    let class = Class::new(last.into(), 400, 5, 40);
+    let smaller = Fleet::new(
+        class,
+        1,
+        vec![Role::Rover; last.into()],
+        Arc::new(crate::Census),
+    );
+    let kept = rows.adopted(larger.fields(), &smaller.unwrap());
+    assert!(kept.ids().contains(&last) && kept.get(last).values[0] == 1000);
+}
+
 #[test]
 fn a_run_whose_number_does_not_fit_a_row_has_no_proposal() {
     let fleet = fleet(&["census"]);
