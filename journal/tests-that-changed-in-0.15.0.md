@@ -57,3 +57,4 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `known_issue_a_flood_costs_no_rover_where_powers_add`, `known_issue_so_it_is_while_a_side_canyon_…` | They pass with the mended detour, so they have lost their prefixes and their `should_panic` | Their bodies are the same |
 | `the_frames_of_two_runs_are_pinned` | It has the hash of layout 23 | The layout is part of the frames' key |
 | `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |
+| `test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out` | The rover is cut off for its last run, where two others were killed. A station is now shut out for good only once the change has committed | The same answers, for an input that no run counted |

@@ -250,8 +250,10 @@ def test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out(camp: Camp) -> No
     change = json.loads(camp.run("fleet replace fleet id:0 --via fleet/station-1 --json"))
     camp.play(change["first_run"] - 2 - camp.last_run)
     camp.run(f"submit {ROVER} --add 5 --key k")
-    camp.kill("2", "3")
+    camp.run("steer air cut 0")
     camp.play()
+    camp.run("steer air heal")
+    camp.play(4)
     assert "not known to be counted" in camp.run(f"submit {ROVER} --add 5 --key k --wait", code=1)
     with pytest.raises(Unconfirmed, match="waiting"):
         Station(ROVER, 150).add(5, key="k")
