@@ -71,6 +71,21 @@ An independent test then found four more.
 | A paused gateway vouched for a key that another had counted meanwhile | After 3 s with no look at its station it compares again. Doing so for each gap would leave a gateway in doubt for good if the log went within a poll of a commit. So a key of `submit` that a run counts within that poll is not known, which takes a virtual clock |
 | A retained correction that had been refused counted at a new state | A retained correction is refused, whatever its `fleet` |
 
+## The known issues, played
+
+Each test was also run against 0.14.0 and its Python client.
+
+| Row | On 0.14.0 | Now |
+|---|---|---|
+| A correction that timed out before its sender had heard a date takes from the next season | It did not reproduce: it was refused | Refused |
+| So does one that stalls on the line | The test fails | Refused |
+| A new sender's sound correction is refused after a timeout and a restart of the gateway | The test fails | Counted |
+| A covered correction behind a `busy` request is refused | The test fails | Counted. It takes the station's date while its cover is uncounted |
+| A repeated reading loses to an older one in the queue | The test fails | Counted. A date names the readings that wait, in `after` |
+| So does the reading of a client with no notes | The test fails | Counted |
+
+The ten outside cases that use a broker pass with their set-ups unchanged, and RabbitMQ's also on a real one. Three older finds had set-ups that the redesign takes away or that race: two waited for `online` with the rover off. `test_a_repeated_reading_follows_…`, `test_a_gateway_leaves_the_broker_…` and `test_a_correction_keeps_its_cover_…` test their promises. The client of 0.14.0 passes six tests against this gateway, four of them with a lost disk.
+
 ## What is left
 
 In each row the gateway gets the same packets at the same times in both histories. A field in the message closes it. The Python client sends the last two, and needs no number since it repeats until it is answered.
