@@ -324,6 +324,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A sealed length showed true ids](bugs/a-sealed-length-showed-true-ids.md)
 - [The losses that had only been read, played](bugs/the-table-of-losses-played.md)
 - [An old image left inputs `unknown`](bugs/an-old-image-left-inputs-unknown.md)
+- [An order that had arrived ended `expired` after a wipe](bugs/an-order-that-had-arrived-ended-expired-after-a-wipe.md)
 - [A backup from a second recovery lost an input that it held, and called it counted](bugs/a-backup-from-a-second-recovery-lost-its-input.md)
 - [A backup from a wrong clock counted an input twice](bugs/a-backup-from-a-wrong-clock-counted-twice.md)
 - [A backup from 0.3.0 vouched for an input that it lacked](bugs/a-backup-of-format-5-vouched-for-a-later-input.md)

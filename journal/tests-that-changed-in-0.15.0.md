@@ -58,3 +58,4 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `the_frames_of_two_runs_are_pinned` | It has the hash of layout 23 | The layout is part of the frames' key |
 | `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |
 | `test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out` | The rover is cut off for its last run, where two others were killed. A station is now shut out for good only once the change has committed | The same answers, for an input that no run counted |
+| `an_order_that_is_sent_again_after_a_wipe_…` | An order that a lost disk had taken, and whose last run has passed, is `unknown` where it was `expired` | The old answer was false for an order that had arrived. It still pins one answer, and `check` still refuses `unknown` from a sound disk |

@@ -297,8 +297,7 @@ def long_results(survey: Survey) -> None:
 
 
 MISHAPS = {
-    it.__name__: it
-    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, long_results)
+    it.__name__: it for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, long_results)
 }
 
 

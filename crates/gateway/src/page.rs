@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn all_is_called_well_only_while_the_last_run_is_known_to_be_the_latest() {
         type Trouble = fn(&mut View);
-        let troubles: [(Trouble, i64, &str); 5] = [
+        let troubles: [(Trouble, i64, &str); 6] = [
             (|_| (), 600, "has not answered for 10 min"),
             (
                 |view| view.report(Part::Station, Some("gone".into())),
@@ -156,6 +156,17 @@ mod tests {
             ),
             (
                 |view| view.status.as_mut().unwrap().clock = None,
+                0,
+                "has no clock",
+            ),
+            (
+                |view| {
+                    let at = |seconds| Timestamp::from_second(START_S + seconds).unwrap();
+                    let mut status = view.status.clone().unwrap();
+                    status.time = Some(at(0));
+                    status.next_run = from_value(json!({"run": 28, "starts_at": at(-25)})).unwrap();
+                    view.note_answer(&status, at(0));
+                },
                 0,
                 "has no clock",
             ),

@@ -105,7 +105,7 @@ impl Blindness {
         let is_recent = for_s.is_some_and(|it| it.abs() <= SILENT_AFTER_S);
         match &view.status {
             Some(status) if is_recent && view.is_up(Part::Station) == Some(true) => {
-                status.clock.is_none().then_some(Blindness::NoClock)
+                (status.clock.is_none() || view.is_run_overdue).then_some(Blindness::NoClock)
             }
             _ => Some(Blindness::Silent { for_s }),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_client::{
-    Battery, FenceReport, RosterEntry, Rows, Run, RunReport, RunStatus, StationId, Status,
+    Battery, FenceReport, NextRun, RosterEntry, Rows, Run, RunReport, RunStatus, StationId, Status,
     Timestamp,
 };
 use quiet_mesh_core::{Place, Role};
@@ -23,6 +23,9 @@ const LAST_WORD: &str = "view";
 /// The most reports that one write adds to the archive.
 const BATCH: usize = 1024;
 
+/// A station sees a run start well within this time.
+const OVERDUE_S: i64 = 5;
+
 /// What can fail by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
@@ -39,6 +42,8 @@ pub(crate) struct View {
     pub status: Option<Status>,
     /// When the station last gave its status, by this machine's clock.
     pub answered_at: Option<Timestamp>,
+    /// Whether it then still waited for a run that should have started, as when its radio hangs.
+    pub is_run_overdue: bool,
     pub roster: Vec<RosterEntry>,
     pub fence: Option<FenceReport>,
     pub batteries: Vec<Battery>,
@@ -111,6 +116,13 @@ impl View {
             self.parts.insert(part, trouble);
             self.edition += 1;
         }
+    }
+
+    pub fn note_answer(&mut self, status: &Status, now: Timestamp) {
+        let due = status.next_run.and_then(NextRun::own_start);
+        self.answered_at = Some(now);
+        self.is_run_overdue = (status.time.zip(due))
+            .is_some_and(|(time, due)| time.as_second() - due.as_second() > OVERDUE_S);
     }
 
     /// None for a part that is not in use.
@@ -217,7 +229,7 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
     let (mut events, mut has_news) = (station.run_events(&archive::end(store)?.1)?, true);
     loop {
         let status = gateway.status()?;
-        gateway.view().answered_at = Some(Timestamp::now());
+        gateway.view().note_answer(&status, Timestamp::now());
         // A station that goes back from a wrong clock takes back the aborts that it told by that.
         if status.clock.is_some() {
             let next = status.last_run.map_or(0, |it| it + 1);

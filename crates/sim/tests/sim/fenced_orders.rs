@@ -6,6 +6,7 @@ use quiet_mesh_sim::{Sim, player};
 
 use crate::fence::canyon;
 use crate::fleets::*;
+use crate::learned::learned;
 
 pub fn start(scenario: &mut Scenario) -> Sim {
     scenario.algorithms = vec!["census".into(), "orders".into()];
@@ -13,7 +14,8 @@ pub fn start(scenario: &mut Scenario) -> Sim {
     scenario.class.fit(&*algorithm);
     scenario.fit_fence().unwrap();
     let mut sim = Sim::new(&player::setup(scenario, algorithm, 1).unwrap());
-    add(&mut sim, 7, 1000);
+    let seventh = 7.min(sim.fleet().class().rovers() - 1);
+    add(&mut sim, seventh as u16, 1000);
     (0..3).for_each(|_| _ = play(&mut sim));
     sim
 }
@@ -94,4 +96,26 @@ fn distant_rovers_that_sleep_between_runs_pass_on_a_result() {
         play(&mut sim);
     }
     assert_eq!(learned_by_any(&sim, 3), [missed]);
+}
+
+/// Any two of the three shifts are on together for one run at a time.
+#[test]
+#[should_panic(expected = "results were never learned")]
+fn known_issue_rovers_in_three_shifts_learn_the_results_that_they_miss() {
+    let mut sim = start(&mut canyon(6, 1_000.0, 1));
+    for run in 3..40 {
+        let is_off = |id: &u16| u64::from(*id) % 3 == run % 3;
+        (0..6).filter(is_off).for_each(|id| sim.crash(id));
+        sim.play_run(&mut ());
+        (0..6)
+            .filter(is_off)
+            .for_each(|id| sim.restart(id).unwrap());
+    }
+    let lacks = |&(id, run): &(u16, u64)| {
+        committed(&sim, id, run).is_none() && learned(&sim, id, run).is_none()
+    };
+    let pairs = (0..6).flat_map(|id| (3..12).map(move |run| (id, run)));
+    assert!((3..12).all(|run| (0..6).any(|id| committed(&sim, id, run).is_some())));
+    let lacked = pairs.filter(lacks).count();
+    assert!(lacked == 0, "{lacked} results were never learned");
 }

@@ -29,7 +29,7 @@ fn miss(sim: &mut Sim, stations: Range<StationId>, runs: Run) {
     cut_off(sim, 0..0);
 }
 
-fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
+pub fn learned(sim: &Sim, id: StationId, run: Run) -> Option<Decision> {
     sim.node(id).unwrap().learned(run, &sim[id].store).unwrap()
 }
 

@@ -419,7 +419,7 @@ fn no_fate_changes_before_a_deadline_and_a_withdrawn_order_does_not_reopen() {
 }
 
 #[test]
-fn an_order_that_is_sent_again_after_a_wipe_keeps_its_age_and_may_have_expired() {
+fn an_order_that_is_sent_again_after_a_wipe_keeps_its_age_and_may_have_arrived() {
     let mut sim = fleet(12, ALL);
     (0..4).for_each(|_| _ = play(&mut sim));
     restart_with(&mut sim, 0, MemoryStore::default());
@@ -433,7 +433,26 @@ fn an_order_that_is_sent_again_after_a_wipe_keeps_its_age_and_may_have_expired()
     }
     play(&mut sim);
     assert_eq!(play(&mut sim)["orders"][0]["given"], 1);
-    assert_eq!(fate(&sim, 0, "late"), Some(OrderFate::Expired));
+    assert_eq!(fate(&sim, 0, "late"), Some(OrderFate::Unknown));
+}
+
+#[test]
+fn an_order_that_arrived_before_a_wipe_is_never_called_expired() {
+    let mut sim = fleet(12, ALL);
+    play(&mut sim);
+    let sent = Order {
+        last_run: Some(8),
+        ..order("a", Some(3), 1)
+    };
+    sim.order(0, sent.clone()).unwrap();
+    (0..4).for_each(|_| _ = play(&mut sim));
+    assert_eq!(fate(&sim, 0, "a"), delivered(1, 0));
+    restart_with(&mut sim, 0, MemoryStore::default());
+    play_without(&mut sim, 3..4);
+    let given = Some(1);
+    sim.order(0, Order { given, ..sent }).unwrap();
+    (0..40).for_each(|_| _ = play_without(&mut sim, 3..4));
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Unknown));
 }
 
 #[test]

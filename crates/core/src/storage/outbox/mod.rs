@@ -39,6 +39,8 @@ pub(crate) struct Outbox {
     /// The last run to change any fate, and those fates as they are told until its deadline.
     before_deadline: (Run, Vec<(OrderId, OrderFate)>),
     owed: Owed,
+    /// The open orders that a lost disk had taken before. It may have had them carried, and their receipts.
+    taken_before: Vec<OrderId>,
     /// It has a record of its own.
     #[serde(skip)]
     log: OrderLog,
@@ -147,6 +149,8 @@ impl Outbox {
         let mut parties = [from].into_iter().chain(letter.to);
         let stranger = parties.find(|&id| !fleet.is_rover(id));
         let may_have_withdrawn = order.given.is_some_and(|it| Some(it) <= self.log.forgotten);
+        let was_taken_before = order.given.is_some()
+            && (lineage.knows_order(id) || Some(run) <= self.log.lacks_through);
         match self.find(id) {
             Some(first) if first.may_be_of(&letter) => return Ok(false),
             Some(_) => return Err(OrderRefusal::KeyReused),
@@ -156,7 +160,11 @@ impl Outbox {
             }
             // A lost disk may have had it carried in time, and its receipt may yet come.
             None if letter.is_past(taken.min(now.proven)) && !letter.is_past(given.run) => {
-                self.remember(Summary::new(&letter, OrderFate::Expired));
+                let fate = match was_taken_before {
+                    true => OrderFate::Unknown,
+                    false => OrderFate::Expired,
+                };
+                self.remember(Summary::new(&letter, fate));
             }
             None if most == 0 => return Err(OrderRefusal::NoRoom),
             None if let Some(id) = stranger => return Err(OrderRefusal::NotARover(id)),
@@ -168,6 +176,7 @@ impl Outbox {
             None if letter.is_past(given.run) => return Err(OrderRefusal::TooLate(taken)),
             None => {
                 self.check_room(letter.to)?;
+                self.taken_before.extend(was_taken_before.then_some(id));
                 self.open.push_back(Open {
                     letter,
                     taken,
@@ -380,7 +389,7 @@ impl Outbox {
         committed: Option<Run>,
         in_doubt: Option<Run>,
     ) {
-        self.end(OrderFate::Expired, |it| {
+        let is_over = |it: &Open| {
             let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
             let is_awaited = |run| {
                 sender
@@ -390,7 +399,12 @@ impl Outbox {
             it.letter.is_past(run)
                 && (it.letter.is_past(committed.unwrap_or(0)) || !may_have_arrived)
                 && !it.carried.is_some_and(is_awaited)
+        };
+        let taken_before = self.taken_before.clone();
+        self.end(OrderFate::Unknown, |it| {
+            is_over(it) && taken_before.contains(&it.letter.id)
         });
+        self.end(OrderFate::Expired, is_over);
     }
 
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
@@ -462,6 +476,7 @@ impl Outbox {
                 false => self.open.push_back(open),
             }
         }
+        (self.taken_before).retain(|&id| self.open.iter().any(|it| it.letter.id == id));
     }
 
     /// Changes the fate of orders that are no longer offered.
