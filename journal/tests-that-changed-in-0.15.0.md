@@ -59,3 +59,5 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |
 | `test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out` | The rover is cut off for its last run, where two others were killed. A station is now shut out for good only once the change has committed | The same answers, for an input that no run counted |
 | `an_order_that_is_sent_again_after_a_wipe_…` | An order that a lost disk had taken, and whose last run has passed, is `unknown` where it was `expired` | The old answer was false for an order that had arrived. It still pins one answer, and `check` still refuses `unknown` from a sound disk |
+| `check`'s rule for `delivered` | A learned result counts if the rover told it later, and a run had counted that rover between the order's run and the answer | The first rule took the time of the question for the time of learning. It failed a sound play, in which the addressee had committed the next run and was asked six runs later. A rover that never tells the result, or was in no run since, still fails. The storm test checks the exact moment |
+| `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |

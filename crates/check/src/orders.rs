@@ -63,9 +63,13 @@ fn untruth(
     // A disk that missed whole runs of writes looks like an old one after a restart.
     let looks_old = sender.had_bad_disk && sender.restarts.range(..=at.run).next().is_some();
     let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
-    let has_learned = |id: &StationId, run| {
-        let when = facts.stations.get(id).and_then(|it| it.learned.get(&run));
-        when.is_some_and(|&it| it <= at.run)
+    // A record shows when a rover was first asked for a result, which may be long after it learned that.
+    // Its receipt takes a later run that counts it.
+    let has_learned = |id: &StationId, run: Run| {
+        let told_in = facts.stations.get(id).and_then(|it| it.learned.get(&run));
+        let later = facts.decisions.range(run + 1..);
+        let mut later = later.take_while(|(later, _)| **later as i64 <= at.run);
+        told_in.is_some_and(|&it| it <= at.run || later.any(|(_, it)| it.counts(*id)))
     };
     let missed = |id: &StationId, run| {
         facts.stations.get(id).is_some_and(|it| it.missed(run)) && !has_learned(id, run)

@@ -278,6 +278,12 @@ fn a_sender_is_told_the_truth_about_its_order() {
         ),
         (sent(None).tell(Withdrawn).fault(Wipe, 0).carry(None), false),
         (back(Some(2)).event(learned.clone()).delivered(0, 0), true),
+        // A run has counted it since, and nobody asks it until later.
+        (back(Some(2)).run(&[], 0).delivered(0, 0), false),
+        (
+            (back(Some(2)).run(&[], 0).delivered(0, 0).run(&[], 0)).event(learned.clone()),
+            true,
+        ),
         (
             back(Some(2)).delivered(0, 0).run(&[], 0).event(learned),
             false,

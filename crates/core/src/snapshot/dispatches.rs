@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Snapshot;
 use super::entry::Standing;
 use super::orders::{Content, Letter, Note};
-use crate::{Fleet, LEARNABLE_RUNS, Run, StationId};
+use crate::{Fleet, LEARNABLE_RUNS, Run, StationId, quorum_of};
 
 /// The most dispatches that wait in the snapshot for their senders or addressees.
 const MAX_RECEIPTS: usize = 64;
@@ -113,7 +113,7 @@ impl Dispatch {
         }
     }
 
-    /// Adds `more` holders to an order for all. It has arrived once over half of the rovers hold it,
+    /// Adds `more` holders to an order for all. It has arrived once a quorum of the rovers hold it,
     /// however many runs it took them to say so.
     fn count(&mut self, fleet: &Fleet, snapshot: &Snapshot, more: impl Iterator<Item = StationId>) {
         let earlier = match &self.stage {
@@ -130,7 +130,7 @@ impl Dispatch {
         let ids = stations.filter(|&id| holders.contains(id));
         let count = ids.clone().count();
         // The header leaves out added rovers that have yet to come.
-        let is_enough = 2 * count > fleet.rovers()
+        let is_enough = count >= quorum_of(fleet.rovers())
             || (snapshot.header()).is_some_and(|it| it.is_quorum(fleet.link(), ids));
         let unconfirmed = (fleet.rovers() - count) as u16;
         self.stage = match (is_enough, earlier) {

@@ -89,6 +89,18 @@ fn a_withdrawn_order_does_not_come_back_with_a_backup() {
     }
 }
 
+#[test]
+fn nor_does_one_whose_withdrawal_only_the_log_has() {
+    let mut fleet = Fleet::new();
+    let id = fleet.order();
+    let backup = fleet.0[X].store.clone();
+    fleet.withdraw(id);
+    fleet.put_back(X, &backup, Kept);
+    fleet.play(4);
+    assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
+    assert!(fleet.inbox(WITNESS).is_empty());
+}
+
 /// The log of 0.14.0 kept 15 bits of an order, so about six of these passed for the withdrawn one.
 #[test]
 fn no_other_text_passes_for_a_withdrawn_one_after_a_lost_store() {

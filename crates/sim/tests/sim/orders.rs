@@ -262,11 +262,28 @@ type Sent = Vec<(StationId, Order, bool)>;
 /// A run's decision, and how many rovers told it.
 type Commits = (Decision, usize);
 
+fn carries(decision: &Decision, order: &Order) -> bool {
+    let mut orders = decision.result["orders"].as_array().unwrap().iter();
+    orders.any(|it| it["id"] == json!(order.id) && it["text"] == order.text)
+}
+
+/// The rovers that now hold `order` in the result of a run up to `last`. Rover 0 may have lost it.
+fn holders(sim: &Sim, order: &Order, last: Run) -> usize {
+    let holds = |id: StationId, run| {
+        let learned = sim[id].node.learned(run, &sim[id].store).unwrap();
+        (committed(sim, id, run).or(learned)).is_some_and(|it| carries(&it, order))
+    };
+    let has_it = |&id: &StationId| id == 0 || (0..=last).rev().any(|run| holds(id, run));
+    rovers(sim).filter(has_it).count()
+}
+
 /// Plays faults and orders at random blocks, then calm runs. Returns every run's result, on which
 /// all who committed it agree.
 fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits>) {
     let (mut sent, mut results) = (Sent::new(), BTreeMap::new());
     let mut backup = MemoryStore::default();
+    // The run that was next when each order was first told as delivered.
+    let mut told_before = BTreeMap::new();
     let blocks = sim.fleet().timing().blocks_per_run();
     for step in 0..40 * blocks {
         let id = rng.random_range(rovers(sim));
@@ -304,6 +321,15 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
                 first.1 += 1;
             }
         }
+        for (nth, (sender, order, _)) in sent.iter().enumerate() {
+            if !told_before.contains_key(&nth)
+                && let Some(OrderFate::Delivered { run, .. }) =
+                    sim[*sender].node.order_fate(order.id)
+            {
+                assert!(holders(sim, order, run) >= sim.fleet().quorum());
+                told_before.insert(nth, sim.time().next_run());
+            }
+        }
     }
     // A run that nobody committed stands if a later one follows it, and its voters then learn it.
     for (id, run) in rovers(sim).flat_map(|id| (0..40).map(move |run| (id, run))) {
@@ -313,6 +339,11 @@ fn play_storm(sim: &mut Sim, rng: &mut SmallRng) -> (Sent, BTreeMap<Run, Commits
                 decision
             );
         }
+    }
+    for (nth, next_run) in told_before {
+        let (_, order, lost_disk) = &sent[nth];
+        let mut later = results.range(next_run..);
+        assert!(*lost_disk || !later.any(|(_, (decision, _))| carries(decision, order)));
     }
     (sent, results)
 }
@@ -330,10 +361,7 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
             );
         }
         for (sender, order, lost_disk) in &sent {
-            let has_it = |(_, (decision, _)): &(&Run, &Commits)| {
-                let mut orders = decision.result["orders"].as_array().unwrap().iter();
-                orders.any(|it| it["id"] == json!(order.id) && it["text"] == order.text)
-            };
+            let has_it = |(_, (decision, _)): &(&Run, &Commits)| carries(decision, order);
             let carriers = Vec::from_iter(results.iter().filter(has_it));
             // It is carried again only if the next run did not hear a quorum say that they had it.
             for &(run, (_, commits)) in carriers.iter().rev().skip(1) {
@@ -346,14 +374,7 @@ fn under_random_faults_no_run_is_undone_and_every_order_arrives_or_is_said_not_t
                     // The run that brings its last receipts may have repeated it.
                     let mut latest = carriers.iter().rev().take(2);
                     assert!(latest.any(|it| *it.0 == run), "{seed}");
-                    let holds = |id: StationId, run| {
-                        let learned = sim[id].node.learned(run, &sim[id].store).unwrap();
-                        committed(&sim, id, run).or(learned).is_some()
-                    };
-                    let holders = rovers(&sim).filter(|&id| {
-                        id == 0 || carriers.iter().any(|it| *it.0 <= run && holds(id, *it.0))
-                    });
-                    assert!(holders.count() >= sim.fleet().quorum(), "{seed}");
+                    assert!(holders(&sim, order, run) >= sim.fleet().quorum(), "{seed}");
                     arrived += 1;
                 }
                 Some(OrderFate::Unknown) | None => {

@@ -35,7 +35,7 @@ pub enum OrderFate {
     /// It came back with an old disk, or its receipt may have had no room. It may have arrived or been
     /// withdrawn, and is not offered again.
     Unknown,
-    /// Its addressee has saved the result of a run that carried it. For an order to all, over half of the rovers have.
+    /// Its addressee has saved the result of a run that carried it. For an order to all, a quorum of the rovers have.
     Delivered {
         /// That run.
         run: Run,
