@@ -235,15 +235,14 @@ fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
     // Station 3 skips an epoch, and station 0's id comes back on new hardware.
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air --reinstate 0";
     printed(dir, line);
+    let catch_up = |folder| format!("{} --catch-up", rekey(folder, "last"));
     for stays in ["next/station-1", "fleet/station-2", "fleet/station-3"] {
-        printed(dir, &rekey(stays, "last"));
+        printed(dir, &catch_up(stays));
         assert_eq!(keys(stays, 2), keys("last/station-0", 2));
     }
     for shut_out in ["fleet/station-0", "fleet/station-1"] {
-        dir.refuses(&rekey(shut_out, "last"), "retired or replaced");
+        dir.refuses(&catch_up(shut_out), "retired or replaced");
     }
-    printed(dir, &rekey("fleet/station-3", "next"));
-    assert_eq!(keys("fleet/station-3", 1), new);
 }
 
 #[test]
@@ -285,7 +284,7 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
     printed(dir, line);
     // The later announcement brings the new ground too.
-    printed(dir, "rekey fleet/station-0 --from last");
+    printed(dir, "rekey fleet/station-0 --from last --catch-up");
     let site = dir.read("fleet/station-0/identity/epoch-2/site.json");
     assert_eq!(site, dir.read("next/site.json"));
     let secret = |out: &str, epoch: u32| {
@@ -302,7 +301,7 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
 
     let line = "provision mesh --out shut --after last --first-run 12 --over-the-air";
     printed(dir, &format!("{line} --replace id:1"));
-    printed(dir, "rekey fleet/station-0 --from shut");
+    printed(dir, "rekey fleet/station-0 --from shut --catch-up");
     let file = dir.join("shut/station-1/identity/epoch-3/site.json");
     let new_hardware: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
     assert_ne!(secret("fleet", 3), secret("fleet", 0));
