@@ -23,4 +23,6 @@ Shores from 0.8 to 2.2 reaches, and the best of five cycles, changed the median 
 
 **Not built.** One list for the whole fence must cross the gap twice before it can help, and every relay would lay all waves in every run.
 
+**Since then,** [short fences showed](bugs/a-detour-deafened-the-root.md) that a detour must be needed, and must leave slots for the way in.
+
 **Limits.** A flood after the naming has no detour in that run: `known_issue_nor_does_a_flood_in_mid_run`. Laying them again at the muster would come after the spread. And about five cells on the shores shut for want of covers, which no route mends.

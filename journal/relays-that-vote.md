@@ -1,6 +1,6 @@
 # Relays that vote: a model check, and an order in which to build it
 
-No station follows these rules yet. `cargo test -p quiet-mesh-search --test voting` checks them in about 10 s of one core.
+No station follows these rules yet. `cargo test -p quiet-mesh-search --test voting` checks them in about 20 s of one core.
 
 ## The problem
 
@@ -24,7 +24,7 @@ The numbers are the design's. Its rules 7 to 10 are about air and keys, and are 
 
 Each step of the model is a whole phase: any relays and rovers enter under a list, and any save its proposal or hear it. That takes in every cut and every loss.
 Two things are judged between runs, by playing ahead: that no choice of rovers changes whether the same relays draft, and that three calm runs count a shift of any one rover.
-Each of the 15 cases must also reach a goal, such as a commit with no members, or one that has moved the vote. They have 2 to 4 relays, up to 3 rovers, 4 runs and 3 faults, and 2.0 million states in all.
+Each of the 15 cases must also reach a goal, such as a commit with no members, or one that has moved the vote. They have 2 to 4 relays, up to 3 rovers, 4 runs and 3 faults, and 1.9 million states in all.
 
 ## What it found
 

@@ -2,7 +2,7 @@
 
 **Seen.** In the walk-through's fence, nine relays crashed at its west end. 42 rovers of 60 were still served, and no run committed, for too few votes.
 
-**Traced.** All 42 entered, saved and voted, and 13 relays counted a quorum. But the root had every slot of the decision, and 24 of the 25 other relays had none.
+**Traced.** All 42 entered, saved and voted, and 12 relays counted a quorum. But the root had every slot of the decision, and 24 of the 25 other relays had none.
 A [detour](../fence-detours.md) is chosen by playing a message outward from the root, and is then played backward for rows and votes. On a short fence the root reaches everyone
 in one hop, so the best outward plan is that it always speaks. It then hears nothing. Its 30 votes had all come in the listeners' first turns.
 
