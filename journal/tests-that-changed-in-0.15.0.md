@@ -25,6 +25,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept` | It is the core's `the_tally_of_a_rover_that_the_roster_has_lost_is_kept` | No command makes such an epoch now. **It checks the rows alone,** where the old one played a fleet |
 | `an_operator_key_that_was_replaced_…` | Its control is a station that has had no new key | The forgery is refused as before. **A station that holds an epoch by hand now refuses the true epoch before it too** |
 | `an_announcement_opens_for_the_hardware_…`, `each_fleet_draws_its_own_ground_secret_…` | A station that skips an epoch is given the next with `--catch-up`, and no longer takes the skipped one afterwards | An offer must name the epoch in force. The same keys and secrets are compared |
+| `a_misled_rover_that_overhears_…` | It changes `save_ms`, since its longer period had become a rest, which moves no run | The rover must again overhear another timetable. With the rest it failed two plays of three, waiting for its alarm, and **that was not traced** |
 | The judge of `faults/season` | It has no rules for skipped numbers and remade epochs. A command may fail while it waits, if its station has a fault or the clock is held | A skipped number now stops the play. Such a command must succeed when it is repeated, every change must begin, and a theft that did not wait must be due with the third run |
 | Tests of orders that expected `withdrawn` at once, and the clients of both seasons | They expect `withdrawing` then | The seasons still fail if a run carries an order after that answer. `check` now fails a run that carries a `withdrawn` order after a lost disk too |
 | `check`'s rule for `delivered`, and `under_random_faults_no_run_is_undone_…` | A rover holds an order if it has learned the result, or for an order to all committed an earlier run that carried it | `check` counts only what was learned by the time of the answer, which its verdicts test. It takes the count of any roster up to that time. The storm now also compares the learned results |

@@ -164,7 +164,7 @@ fn a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet() {
     let keys = fleet.dir().join("fleet/station-3/identity/epoch-0/keys");
     let keys = fs::File::options().write(true).open(keys).unwrap();
     keys.write_all_at(&[0; 64], 4096).unwrap();
-    fleet.change_scenario(|it| it.class.period_s = 1200);
+    fleet.change_scenario(|it| it.class.save_ms += 100);
     fleet.announce(6, "");
     fleet.play(1..=7);
     fleet.switch_on(3);

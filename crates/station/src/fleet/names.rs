@@ -9,8 +9,9 @@ use anyhow::Result;
 use quiet_mesh_core::{Catalog, Role, StationId};
 use serde::{Deserialize, Serialize};
 
+use super::Roster;
+use super::epochs::Epochs;
 use super::identity::Card;
-use super::{Roster, epochs};
 use crate::folder::{NAMES_FILE, create_private_file, replace_file};
 use crate::{Folder, first_run};
 
@@ -70,7 +71,8 @@ impl Folder {
         first_run::note(self.path(), first_run::known(from, None))?;
         match fs::read(from.join(NAMES_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            _ if epochs::current(self, catalog)?.role() != Role::Rover => Ok(()),
+            // The lock keeps a station that is changing over from erasing the epoch that is read.
+            _ if Epochs::lock(self, catalog)?.in_force.role() != Role::Rover => Ok(()),
             names => Ok(replace_file(&self.path().join(NAMES_FILE), &names?)?),
         }
     }
