@@ -45,7 +45,7 @@ now do too. The price is that in a fence which has grown by half, both sides of 
 
 ## What the search found
 
-`search --changes` signs real announcements, and carries them in real frames. In ten runs it makes about 30 faults, a quarter of them rival changes, which is far beyond any field. Each row was a bug in the new code.
+`search --changes` signs real announcements, and carries them in real frames. In ten runs it makes about 30 moves, a quarter of them changes, which is far beyond any field. Each row was a bug in the new code.
 
 | Found | Mend | Seeds that failed on a fence |
 |---|---|---|
@@ -60,13 +60,28 @@ now do too. The price is that in a fence which has grown by half, both sides of 
 Between the fourth row and the fifth the search's operator began to refuse a station that had lost its fleet, as the `fleet` commands do, so the figures before and after do not compare exactly.
 Reading for more of the last kind showed that at a rest of 2, half of the batteries would never have been reported.
 
+Six bugs were planted in the new code, and 24 seeds found each: a fence for which one relay stands (6 seeds), a start one run early (24), no ranking of rivals (8), no search (11), a beacon that confirms nothing (10) and a rest in the wrong runs (8).
+
+## What an independent test found
+
+| Found on real processes | Mend | Its price |
+|---|---|---|
+| A rover had kept an old `rename` while it was off. On its return that outranked a fresh theft | A theft outranks all else | A theft that is signed while another change is late can displace it where it is about to begin |
+| The side of a break with a quorum of rovers and under half of the relays went on with the thief | A commit confirms a theft too. It brings no new timetable, so posts hear nothing of it | The other side can confirm a rival meanwhile |
+| The stand-in kept the side with most stations, so the side that had changed was never heard | It keeps the side with most relays. Counting new relays too let those of a move take the channel early | |
+| With a change every two runs, a straggler stayed one epoch behind | The last beacon carries the confirmed epoch, as on 0.14.0. Removing that was a wrong guess | |
+
+The firmware overflowed its flash by 67 kB for one commit, since making a `Fountain` links RaptorQ's encoder.
+
 ## What is left
 
-- **Two rivals can still both begin.** Those that chose the loser need new folders. A commit closes it.
+- **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
 - **The stand-in plays one timetable.** It now gives the channel to the side with most relays, and the other side only overhears. So it shows a heal, but a side with a quorum of rovers and few relays aborts there, where on the air it would commit.
   The search does play several timetables in one period.
 - **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.
-- **A folder of a change that loses** is void, but its hardware begins that epoch alone, and acknowledges inputs that no run will count. It raises an alarm once it hears the winner's beacon.
+- **A folder of a change that loses** is void. Its hardware begins that epoch alone, and acknowledges inputs that no run will count, until it hears the winner's beacon. If the winner has the same number it never stops.
+- **A station that has missed an epoch, and holds a later one by hand,** takes no announcement under the old key. It is out until that one begins.
+- **With half of the fence down,** only a theft or an epoch by hand takes force.
 - **The search has its own driver,** of 200 lines. It does not play the daemon's files or the firmware's flash, new hardware, epochs by hand, or a clock that is wrong by more than three runs.
 - **The folder code still has several waiting epochs,** for a return from a wrong clock, for a round by hand behind another, and for folders of 0.14.0. The rules see only the first.
 - **`Numbering` stays,** read-only, for the numbers that earlier releases skipped.

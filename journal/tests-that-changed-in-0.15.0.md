@@ -52,7 +52,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `with_no_fence_a_forced_epoch_is_passed_on_only_if_…`, `a_rover_that_a_later_epoch_retires_…`, `a_relay_that_moves_gets_the_keys_…` | An epoch is handed over only as a child of the one in force, or with `--catch-up` | The same runs, inputs and keys are asserted |
 | `a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory` | Gone | Only a take-back let such a station go on |
 | `outlook/tests.rs`, `announcements_spread_in_turn_…` | The first is gone, with the overlapping epochs that it ordered. The second has one announcement at a time | `search --changes` kills at each write, though not on the daemon's files |
-| `a_fixed_station_judges_by_the_relays_alone` | It has moved to `core/src/change` | The same two reports, at a free rover and at fixed stations |
+| `a_fixed_station_judges_by_the_relays_alone` | It has moved to `core/src/change/contact.rs` | The same two reports, at a free rover and at fixed stations |
 | `replaced_hardware_that_returns_keeps_the_total_…`, of this release | It expects the total to be dropped and listed, until it comes again | [Keeping it undid corrections](running-totals.md#what-follows-from-it). The sum and the list are exact |
 | `an_image_on_another_machine_votes_only_…`, of this release | Its control no longer runs `bind`, which is now always a move | The control still commits on the folder's own machine |
 | The fence tests of `tests/modem.rs` | Each modem repeats its clock while the others are plugged in. On a busy machine that took over the 10 s after which a station gives a silent modem up | Only the set-up changed |

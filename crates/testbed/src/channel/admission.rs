@@ -184,7 +184,9 @@ fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a E
     let support = |fleet| {
         let all = || (endpoints.iter()).filter(|it| wants(it).is_some_and(|it| Some(it) == fleet));
         let rovers = all().filter(|it| it.is_rover).count();
-        let relays = all().filter(|it| relays_decide && !it.is_rover && !it.is_shut_out);
+        // New relays ask for their epoch before the fence has begun it.
+        let relays = all()
+            .filter(|it| relays_decide && !it.is_rover && !it.is_shut_out && it.boot.is_some());
         (
             relays.count(),
             Some(rovers).filter(|&it| it > 1),
