@@ -38,7 +38,7 @@ Older entries use older words, which the first of these lists.
 |---|---|---|
 | [A broker only carries](a-broker-only-carries.md) | The gateway checks its keys against the station's log, and keeps none at the broker | Stands |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
-| [Changes in the core](changes-in-the-core.md) | One pending epoch, which begins once most of the fence holds it, and a search that plays changes over the air | Stands, until a commit confirms |
+| [Changes in the core](changes-in-the-core.md) | One pending epoch, which begins where runs commit or the fence is whole, and a search that plays changes over the air | Stands, until a commit confirms |
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |

@@ -33,15 +33,16 @@ So no station crosses, and the rules make it rare that two rivals begin.
 | Nothing: the clock | The small side of each break leaves alone |
 | Another station has it, as 0.14.0 asked of `--via` | The small side has other stations too |
 | A relay delivered it, and most relays are up | It costs no run. But a cut in mid-run leaves most relays without it. Not built |
-| **Most relays say that they hold it** | The root's preface already had a bit for each, for `next_epoch.lacking`. An announcement of over 750 bytes needs one run more |
-| A run commits it | Exact, and the next step. While rovers vote, a night would hold a theft up, and posts would learn which side has most rovers |
+| Most relays say that they hold it | Built, in 768e323e. The root's preface already had a bit for each. But the side that commits may have fewer relays, and then goes on with a thief |
+| The same, and a commit for a theft | Built, in 41d88bc1. Both sides of one break confirmed, and after the heal every run aborted for good |
+| A run commits it | Exact. But while rovers vote, a night would hold a theft up, and every change would show posts whether a run had committed |
+| **A run commits, or four fifths of the fence hold it** | Both sides of a break pass only if most rovers are in one fifth of the fence. An announcement of over 750 bytes needs one run more, for the relays' answers |
 
-Only `Changeover::is_confirmed` knows the trigger. With a commit in its place, `Busy`, the rule for gossip and the count of relays all go.
+Only `Changeover::is_confirmed` knows the trigger. Once the proposal names the change and relays vote, `Busy`, the rule for gossip and the count of relays all go.
 
 Only the last two runs confirm. If any did, an epoch that is planned for next week would hold up every theft, or need cancelling.
 
-**Wrong guess: half of the fence is always up.** The upgrade test of 0.9.0 has a move whose 17 new relays were never put up, beside 14 old ones, and no theft took force there. That is plain use, so two thirds of the oldest relays
-now do too. The price is that in a fence which has grown by half, both sides of a break can confirm, each its own rival. Counting rovers would have mended it too, but then rovers would decide what posts hear.
+**Wrong guess: half of the fence is always up.** The upgrade test of 0.9.0 has a move whose 17 new relays were never put up, beside 14 old ones, and no theft took force there. That is plain use. For a while two thirds of the oldest relays also stood for the fence, and the rule of the commit made that needless.
 
 ## What the search found
 
@@ -67,21 +68,21 @@ Six bugs were planted in the new code, and 24 seeds found each: a fence for whic
 | Found on real processes | Mend | Its price |
 |---|---|---|
 | A rover had kept an old `rename` while it was off. On its return that outranked a fresh theft | A theft outranks all else | A theft that is signed while another change is late can displace it where it is about to begin |
-| The side of a break with a quorum of rovers and under half of the relays went on with the thief | A commit confirms a theft too. It brings no new timetable, so posts hear nothing of it | The other side can confirm a rival meanwhile |
-| The stand-in kept the side with most stations, so the side that had changed was never heard | It keeps the side with most relays. Counting new relays too let those of a move take the channel early | |
+| The side of a break with a quorum of rovers and under half of the relays went on with the thief. The first mend let both sides confirm | The rule above | With over a fifth of the fence down, a new timetable shows posts that a run has committed |
+| The stand-in gave the channel to rovers that had no fence | Four fifths of the relays keep it. Counting new relays too let those of a move take it early | |
 | With a change every two runs, a straggler stayed one epoch behind | The last beacon carries the confirmed epoch, as on 0.14.0. Removing that was a wrong guess | |
 
 The firmware overflowed its flash by 67 kB for one commit, since making a `Fountain` links RaptorQ's encoder.
 
 ## What is left
 
-- **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
-- **The stand-in plays one timetable.** It now gives the channel to the side with most relays, and the other side only overhears. So it shows a heal, but a side with a quorum of rovers and few relays aborts there, where on the air it would commit.
+- **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. The fence's figure, like those above and the planted bugs', is from before the last rule for confirming. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
+- **The stand-in plays one timetable.** The other side only overhears. So it shows a heal, but not the runs of the side that waits, nor that side's search.
   The search does play several timetables in one period.
 - **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.
 - **A folder of a change that loses** is void. Its hardware begins that epoch alone, and acknowledges inputs that no run will count, until it hears the winner's beacon. If the winner has the same number it never stops.
 - **A station that has missed an epoch, and holds a later one by hand,** takes no announcement under the old key. It is out until that one begins.
-- **With half of the fence down,** only a theft or an epoch by hand takes force.
+- **With over a fifth of the fence down and no quorum,** only an epoch by hand takes force.
 - **The search has its own driver,** of 200 lines. It does not play the daemon's files or the firmware's flash, new hardware, epochs by hand, or a clock that is wrong by more than three runs.
 - **The folder code still has several waiting epochs,** for a return from a wrong clock, for a round by hand behind another, and for folders of 0.14.0. The rules see only the first.
 - **`Numbering` stays,** read-only, for the numbers that earlier releases skipped.

@@ -32,20 +32,17 @@ fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
 }
 
 #[test]
-fn a_side_with_most_rovers_and_few_relays_follows_the_other_after_a_heal() {
-    let fleet = in_the_field();
-    let first_run = add_a_rover(&fleet);
-    let side = Vec::from_iter((2..ROVERS + 4).map(|it| it.to_string()));
-    fleet.run(&format!("steer air cut {}", side.join(" ")));
-    fleet.play(2..=first_run + 2);
-    assert_eq!(
-        [RELAY, 2].map(|id| fleet.status(id)["epoch"].take()),
-        [1, 0]
-    );
+fn an_add_begins_on_the_side_that_commits_and_the_other_follows_after_a_heal() {
+    let fleet = broken_between_quorum_and_relays();
+    fleet.write("new.csv", "x_m,y_m\n400,0\n");
+    fleet.change("add fleet new.csv");
+    fleet.play(4..=8);
+    assert!((4..=8).all(|run| fleet.result(0, run)["count"] == 10));
+    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [1, 0]);
     fleet.run("steer air heal");
-    fleet.play_until(first_run + 3..first_run + 15, |run| {
+    fleet.play_until(9..21, |run| {
         let result = fleet.result(0, run);
-        result["count"] == ROVERS && result["relays_down"] == json!([])
+        result["count"] == 16 && result["relays_down"] == json!([])
     });
 }
 
@@ -90,8 +87,7 @@ fn broken_between_quorum_and_relays() -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "two rivals have begun")]
-fn known_issue_a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
+fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
     let fleet = broken_between_quorum_and_relays();
     fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
     fleet.give([20], "rival");
@@ -100,7 +96,8 @@ fn known_issue_a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_on
     fleet.run("steer air heal");
     fleet.play(8..=20);
     let [west, east] = [20, 0].map(|id| fleet.status(id)["epoch"].take());
-    assert!(west == east, "two rivals have begun");
+    assert_eq!(west, east);
+    assert_eq!(fleet.result(0, 20)["count"], 15);
 }
 
 #[test]

@@ -40,3 +40,18 @@ fn a_seed_plays_the_same_twice() {
     let [first, second] = [(); 2].map(|()| trial.play::<MemoryStore>().trace);
     assert!(first.len() > 20 && first == second);
 }
+
+/// Several of these seeds fail, so that a change of the frames does not hide it.
+#[test]
+#[should_panic(expected = "two rival epochs have begun")]
+fn known_issue_with_no_fence_only_one_of_two_rivals_begins() {
+    for seed in (59..400).chain(0..59) {
+        let failures = Trial {
+            seed,
+            ..trial(false)
+        }
+        .play::<MemoryStore>()
+        .failures();
+        assert_eq!(failures, [""; 0], "seed {seed}");
+    }
+}

@@ -173,13 +173,17 @@ pub(super) fn last_run_with_fleet(folder: &Folder, catalog: &Catalog) -> Option<
 
 /// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
 fn has_most_relays(folder: &Folder, last_run: Run, catalog: &Catalog) -> bool {
-    let report = folder.client().fence().ok().flatten();
-    report.is_some_and(|FenceReport { run, upkeep, .. }| {
-        let is_heard =
-            |id| !upkeep.cut_off.contains(&id) && upkeep.down.iter().all(|it| it.station != id);
-        run >= last_run
-            && fleet_of(folder, catalog).is_ok_and(|it| it.0.is_most_of_the_fence(is_heard))
-    })
+    relays_heard(folder, last_run, catalog).is_some_and(|(heard, all)| 2 * heard > all)
+}
+
+/// How many fixed stations it has heard of then, and how many the fence has.
+fn relays_heard(folder: &Folder, last_run: Run, catalog: &Catalog) -> Option<(usize, usize)> {
+    let FenceReport { run, upkeep, .. } = folder.client().fence().ok()??;
+    let (fleet, _) = fleet_of(folder, catalog).ok().filter(|_| run >= last_run)?;
+    let all = &fleet.fence()?.fence().stations;
+    let is_heard =
+        |id| !upkeep.cut_off.contains(&id) && upkeep.down.iter().all(|it| it.station != id);
+    Some((all.iter().filter(|it| is_heard(it.id)).count(), all.len()))
 }
 
 /// Whether each station of `roster` has been in one of the last runs that the rover `via` committed in that epoch.
@@ -240,12 +244,13 @@ pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
     })
 }
 
-/// A warning, if the station has neither committed nor heard of most relays, so that no change takes force.
+/// A warning, if the station has neither committed nor heard of nearly all relays, so that no change takes force.
 pub(super) fn too_few_relays(via: &Via) -> Option<String> {
     let run = via.folder.client().fence().ok()??.run;
     let has_committed = via.status.last_commit.is_some_and(|it| it.run >= run);
-    (!has_committed && !has_most_relays(&via.folder, run, via.catalog)).then(|| {
-        format!("that station heard of half of the fence or less in run {run}, and this waits until most of it is back, or a run commits. To go on without, make the change by hand with `provision --after`")
+    let (heard, all) = relays_heard(&via.folder, run, via.catalog)?;
+    (!has_committed && 5 * heard < 4 * all).then(|| {
+        format!("that station heard of under four fifths of the fence in run {run}, and this waits until that many are back, or a run commits. To go on without, make the change by hand with `provision --after`")
     })
 }
 

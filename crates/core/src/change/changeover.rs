@@ -4,7 +4,7 @@ use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::contact::{Contact, company_in, has_most_of};
+use super::contact::{Contact, company_in, could_confirm, has_most_of, is_whole_fence};
 use super::{Holdings, Pending, Refusal, Source, Standing, Successor};
 use crate::rekey::serial::number_of;
 use crate::{
@@ -134,7 +134,8 @@ impl Changeover {
         if let Some(held) = self.pending().filter(may_have_begun)
             && held.epoch.serial != new.serial
             && source == Source::Offer
-            && self.contact.runs_lost > 0
+            && node.last_report().is_some()
+            && !self.is_with_fleet(node)
         {
             return Err(Refusal::Busy(number_of(held.epoch.serial)));
         }
@@ -196,7 +197,8 @@ impl Changeover {
         self.has_begun_elsewhere |= courier.take_sighting();
         self.spread_in = (self.spread_in).or(courier.is_spread().then(|| node.keys().run()));
         let is_offered = |it: &&Pending| it.standing == Standing::Offered;
-        if (self.pending().filter(is_offered)).is_some_and(|it| self.is_confirmed(&it.epoch, node))
+        if (self.pending().filter(is_offered))
+            .is_some_and(|it| self.is_confirmed(it.epoch.first_run, node))
         {
             self.holdings
                 .pending
@@ -221,9 +223,10 @@ impl Changeover {
         let Some(has_fleet) = self.contact.end_run(&self.fleet, self.id, run, report) else {
             return;
         };
+        let is_with_fleet = self.is_with_fleet(node);
         if let Some(courier) = &mut self.courier {
             self.has_begun_elsewhere =
-                (courier.take_sighting() || self.has_begun_elsewhere) && !has_fleet;
+                (courier.take_sighting() || self.has_begun_elsewhere) && !is_with_fleet;
             courier.enrol(|bytes| node.holders(bytes));
             if has_fleet {
                 courier.release();
@@ -300,9 +303,8 @@ impl Changeover {
         self.contact.runs_lost
     }
 
-    /// Whether what the `node` has heard confirms the `offered` epoch.
-    fn is_confirmed(&self, offered: &Successor, node: &Node) -> bool {
-        let first_run = offered.first_run;
+    /// Whether what the `node` has heard confirms the offered epoch, which has this `first_run`.
+    fn is_confirmed(&self, first_run: Run, node: &Node) -> bool {
         if self.has_begun_elsewhere && self.is_between_runs(node) && !self.is_with_fleet(node) {
             return true;
         }
@@ -326,9 +328,9 @@ impl Changeover {
         };
         let mut holders = BTreeSet::from_iter(node.holders(bytes));
         holders.retain(|&id| self.fleet.index_of(id).is_some());
-        // The side of a break that commits must not go on with the thief, however few relays it has.
-        let committing = report.filter(|it| offered.is_theft && it.stall.is_none());
-        self.fleet.is_most_of_the_fence(|id| holders.contains(&id))
+        // Only one side of a break commits. A whole fence needs no rover, so that a theft takes force at night.
+        let committing = report.filter(|it| it.stall.is_none());
+        is_whole_fence(&self.fleet, holders.len())
             || (committing.and_then(|it| company_in(&self.fleet, it)))
                 .is_some_and(|up| 2 * holders.len() > up)
     }
@@ -364,6 +366,7 @@ impl Changeover {
     }
 
     fn is_with_fleet(&self, node: &Node) -> bool {
-        node.time().is_some() && node.last_report().is_some() && self.contact.runs_lost == 0
+        node.time().is_some()
+            && (node.last_report()).is_some_and(|it| could_confirm(&self.fleet, self.id, it))
     }
 }

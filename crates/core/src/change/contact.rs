@@ -78,9 +78,26 @@ impl Contact {
 pub(super) fn has_most_of(fleet: &Fleet, id: StationId, report: &RunReport) -> bool {
     let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > fleet.rovers());
     let has_relays = (report.relays_down.as_ref())
-        .is_some_and(|down| fleet.is_most_of_the_fence(|id| !down.contains(&id)));
+        .zip(company_in(fleet, report))
+        .is_some_and(|(down, up)| up > down.len());
     let is_free = fleet.index_of(id).is_none();
     has_relays || is_free && (report.stall.is_none() || has_rovers)
+}
+
+/// Whether so many `stations` are four fifths of the fence. The rest could commit only if most rovers were there.
+pub(super) fn is_whole_fence(fleet: &Fleet, stations: usize) -> bool {
+    (fleet.fence()).is_some_and(|it| 5 * stations >= 4 * it.fence().stations.len())
+}
+
+/// Whether a run like this one could confirm an epoch.
+pub(super) fn could_confirm(fleet: &Fleet, id: StationId, report: &RunReport) -> bool {
+    match fleet.fence() {
+        Some(_) => {
+            report.stall.is_none()
+                || company_in(fleet, report).is_some_and(|it| is_whole_fence(fleet, it))
+        }
+        None => has_most_of(fleet, id, report),
+    }
 }
 
 pub(super) fn company_in(fleet: &Fleet, report: &RunReport) -> Option<usize> {

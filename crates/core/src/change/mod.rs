@@ -1,14 +1,13 @@
 //! How a fleet goes from one epoch to the next. The daemon, the firmware and the search all drive this.
 //!
 //! A station has one epoch in force, and at most one pending. A pending epoch is **offered** until a run
-//! shows that most of the fleet holds it, and is then **confirmed**. It begins once it is confirmed and its
+//! shows that the fleet holds it, and is then **confirmed**. It begins once it is confirmed and its
 //! first run has come. [`Holdings`] decides which epoch a station keeps, and [`Changeover`] the rest.
 //!
 //! Invariants:
 //! 1. A station's epochs form one line: each descends from the one before.
 //! 2. Nothing that a run carries displaces a confirmed epoch, at a station that is with its fleet.
-//! 3. A fixed station confirms by what fixed stations say, since posts hear a new timetable. A theft
-//!    brings none, so a commit can confirm that too.
+//! 3. In a whole fence no rover bears on when an epoch begins, since posts hear a new timetable.
 
 mod changeover;
 mod contact;

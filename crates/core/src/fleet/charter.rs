@@ -63,9 +63,7 @@ impl Charter {
             Some(fence) => Fleet::fenced(class, self.epoch, roles, algorithm, fence),
             None => Fleet::new(class, self.epoch, roles, algorithm),
         };
-        let fleet = fleet?
-            .in_epoch(self.link())
-            .with_ages(self.ids().map(|(_, it)| it.since));
+        let fleet = fleet?.in_epoch(self.link());
         Ok(match self.has_unknown_past {
             true => fleet.with_unknown_past(),
             false => fleet,

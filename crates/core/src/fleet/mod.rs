@@ -41,8 +41,6 @@ pub struct Fleet {
     fields: Vec<Field>,
     needs: Needs,
     may_drop_fields: bool,
-    /// The places in the fence of its [oldest stations](Self::is_most_of_the_fence). Empty if that is all.
-    oldest: Vec<Index>,
     /// At least 1.
     rest: u8,
     fence: Option<Arc<Layout>>,
@@ -173,7 +171,6 @@ impl Fleet {
             algorithm,
             fields,
             may_drop_fields: false,
-            oldest: Vec::new(),
             rest: 1,
             commons: None,
             powers: fence

@@ -1,7 +1,6 @@
 //! What an epoch owes to those before it.
 
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 
 use super::{Fleet, hash};
 use crate::chain::Epoch;
@@ -29,38 +28,6 @@ impl Fleet {
             may_drop_fields: true,
             ..Arc::unwrap_or_clone(self)
         })
-    }
-
-    /// The same fleet, whose fixed stations `joined` in these epochs, by id.
-    pub(super) fn with_ages(self: Arc<Self>, joined: impl Iterator<Item = u32>) -> Arc<Self> {
-        let fixed = (0..)
-            .zip(joined)
-            .filter_map(|(id, since)| Some((since, self.index_of(id)?)));
-        let mut fixed = Vec::from_iter(fixed);
-        fixed.sort_unstable();
-        let until = fixed.get(fixed.len() / 8).map(|(since, _)| *since);
-        let oldest = fixed.iter().take_while(|(since, _)| Some(*since) <= until);
-        let oldest = Vec::from_iter(oldest.map(|(_, index)| *index));
-        match oldest.len() == fixed.len() {
-            true => self,
-            false => Arc::new(Fleet {
-                oldest,
-                ..Arc::unwrap_or_clone(self)
-            }),
-        }
-    }
-
-    /// Whether the stations that are `among` them stand for the fence: over half of it does. So do two thirds
-    /// of its oldest, since the relays of a long extension may not be up yet. Those have joined no later than
-    /// the first eighth of the fence. Only in a fence that has grown by half can both sides of a break pass.
-    pub fn is_most_of_the_fence(&self, among: impl Fn(StationId) -> bool) -> bool {
-        let all = self.fence().map_or(&[][..], |it| &it.fence().stations);
-        let oldest = self
-            .oldest
-            .iter()
-            .filter(|&&it| among(all[usize::from(it)].id));
-        2 * all.iter().filter(|it| among(it.id)).count() > all.len()
-            || 3 * oldest.count() > 2 * self.oldest.len()
     }
 
     /// Its epoch, as a link of the chain.

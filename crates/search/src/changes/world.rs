@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use quiet_mesh_core::{Block, Decision, Event, PhaseKind, Run, Serial, StationId, Time};
+use quiet_mesh_core::{Block, Decision, Event, PhaseKind, Run, RunReport, Serial, StationId, Time};
 use quiet_mesh_sim::Setup;
 use quiet_mesh_sim::air::Medium;
 
@@ -25,6 +25,8 @@ pub(super) struct World {
     pub begun: BTreeSet<Serial>,
     /// The fixed stations that have held each epoch.
     holders: BTreeMap<Serial, BTreeSet<StationId>>,
+    /// The last run that any station has heard decided.
+    last_decided: Run,
     pub faults: Vec<String>,
     pub coverage: Coverage,
     pub trace: Option<Vec<String>>,
@@ -43,6 +45,7 @@ impl World {
             acknowledged: BTreeMap::new(),
             begun: [0].into(),
             holders: BTreeMap::new(),
+            last_decided: 0,
             faults: Vec::new(),
             coverage: Coverage::new(),
             trace: keeps_trace.then(Vec::new),
@@ -191,6 +194,10 @@ impl World {
             station.epoch().clone(),
             std::mem::take(&mut station.host.events),
         );
+        let (node, is_decided) = (&station.host.node, |it: &&RunReport| it.stall.is_none());
+        let decided = (node.last_report().filter(is_decided).map(|it| it.run))
+            .or(node.last_commit().map(|it| it.run));
+        self.last_decided = self.last_decided.max(decided.unwrap_or(0));
         let (fleet, has_right_clock) = (&epoch.fleet, station.clock_error == 0);
         if let Some((held, _, keys)) = station.identity.pending.clone() {
             (self.holders.entry(held.epoch.serial).or_default())
@@ -214,14 +221,17 @@ impl World {
                 self.fail("two rival epochs have begun");
             }
             let holders = self.holders.get(&epoch.serial).map_or(0, BTreeSet::len);
-            let parent = epoch.parent.map(|it| &self.operator.epochs[&it].fleet);
-            let is_theft = parent.is_some_and(|it| it.rovers() > fleet.rovers());
-            if !is_theft
+            let parents_rest = epoch
+                .parent
+                .map_or(1, |it| self.operator.epochs[&it].fleet.rest());
+            let has_committed =
+                holders > 0 && self.last_decided + 2 * parents_rest >= fleet.link().start.run;
+            if !has_committed
                 && fleet
                     .fence()
-                    .is_some_and(|it| 2 * holders <= it.fence().stations.len())
+                    .is_some_and(|it| 5 * holders < 4 * it.fence().stations.len())
             {
-                self.fail("an epoch began that most relays had never held");
+                self.fail("an epoch began with no commit, and without the whole fence");
             }
             if has_right_clock && self.run + 1 < fleet.link().start.run {
                 self.fail("an epoch began before its first run");

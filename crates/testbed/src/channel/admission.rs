@@ -167,7 +167,7 @@ fn known_to_most(endpoints: &Endpoints, is_deserted: bool) -> Time {
 
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
 /// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Within one line of
-/// announced epochs the relays count first, since they decide when a fence changes over. Otherwise rovers do, if
+/// announced epochs four fifths of the relays decide, as they do when a fence changes over. Otherwise rovers do, if
 /// there are two, since an epoch by hand can leave all of a fence behind, but keeps a quorum of them.
 fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
     let wants = |endpoint: &'a Endpoint| match &endpoint.wish {
@@ -189,11 +189,17 @@ fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a E
             .filter(|it| relays_decide && !it.is_rover && !it.is_shut_out && it.boot.is_some());
         (
             relays.count(),
-            Some(rovers).filter(|&it| it > 1),
-            all().count(),
+            (Some(rovers).filter(|&it| it > 1), all().count()),
         )
     };
-    support(Some(rival)) > support(playing.fleet)
+    let ((rivals_relays, rivals), (own_relays, own)) =
+        (support(Some(rival)), support(playing.fleet));
+    match rivals_relays.max(own_relays) >= 4 * rivals_relays.min(own_relays)
+        && rivals_relays != own_relays
+    {
+        true => rivals_relays > own_relays,
+        false => rivals > own,
+    }
 }
 
 /// Whether the channel's arithmetic and memory hold for this timing.
