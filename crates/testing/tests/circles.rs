@@ -85,7 +85,6 @@ fn circles(imports: &Imports) -> Vec<String> {
 }
 
 #[test]
-#[ignore = "some circles are still being removed"]
 fn no_crate_has_a_circle_of_files() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let crates = fs::read_dir(root.join("crates")).unwrap();

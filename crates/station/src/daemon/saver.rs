@@ -10,7 +10,7 @@ use super::saves::Save;
 use super::{Shared, State};
 use crate::Folder;
 use crate::binding::Binding;
-use crate::fleet::unsaved;
+use crate::fleet::epochs;
 use crate::store::{Fault, Notes, RunNote};
 
 impl State {
@@ -74,7 +74,7 @@ pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Bindin
             drop(folder.keep_link_estimates(copy));
         }
         let epoch = shared.lock().identity.path.clone();
-        let unsaved = unsaved::save(&epoch).err();
+        let unsaved = epochs::save(&epoch).err();
         let error = match prepared.write() {
             _ if unsaved.is_some() => unsaved.map(|it| format!("its epoch is not saved: {it}")),
             Ok(write) => shared

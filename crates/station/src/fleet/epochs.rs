@@ -370,8 +370,29 @@ fn bring_in(
     install().inspect_err(|_| erase_incoming(&home))
 }
 
+/// Puts `epoch` on the disk, if it is not there yet.
+pub(crate) fn save(epoch: &Path) -> io::Result<()> {
+    let Some(home) = epoch.parent().filter(|_| unsaved::has(epoch)) else {
+        return Ok(());
+    };
+    let _turn = lock_home(home)?;
+    let files = unsaved::files_of(epoch);
+    // `rekey` may have brought it meanwhile.
+    if let Some(files) = files.filter(|_| !epoch.exists()) {
+        let incoming = incoming(home)?;
+        unsaved::write_folder(&incoming, &files)
+            .and_then(|()| files.keys().try_for_each(|it| sync(&incoming.join(it))))
+            .and_then(|()| sync(&incoming))
+            .and_then(|()| fs::rename(&incoming, epoch))
+            .inspect_err(|_| erase_incoming(home))?;
+    }
+    sync(home)?;
+    unsaved::forget(epoch);
+    Ok(())
+}
+
 /// Where to make an epoch. It has a name of its own, since what another user has left may be out of reach.
-pub(super) fn incoming(home: &Path) -> io::Result<PathBuf> {
+fn incoming(home: &Path) -> io::Result<PathBuf> {
     erase_incoming(home);
     let name = getrandom::u64().map_err(io::Error::other)?;
     Ok(home.join(format!("{INCOMING}-{name:x}")))
@@ -394,7 +415,7 @@ pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>
 
 /// Erases every epoch before `running`. After a failure it can be called again.
 pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
-    let saved = unsaved::save(&folder.epoch(running));
+    let saved = save(&folder.epoch(running));
     let _turn = lock(folder)?;
     erase_incoming(&folder.identity());
     let mut ended = numbers(folder)?;
@@ -412,7 +433,7 @@ pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
 /// Saves each epoch that waits in memory.
 pub(crate) fn save_all(folder: &Folder) -> Result<()> {
     let all = unsaved::epochs_in(&folder.identity());
-    (all.iter().try_for_each(|it| unsaved::save(it))).with_context(|| only_in_memory(folder))
+    (all.iter().try_for_each(|it| save(it))).with_context(|| only_in_memory(folder))
 }
 
 fn only_in_memory(folder: &Folder) -> String {
@@ -440,7 +461,7 @@ fn lock(folder: &Folder) -> io::Result<File> {
     lock_home(&folder.identity())
 }
 
-pub(super) fn lock_home(home: &Path) -> io::Result<File> {
+fn lock_home(home: &Path) -> io::Result<File> {
     let handle = File::open(home)?;
     handle.lock().map(|()| handle)
 }
@@ -456,7 +477,7 @@ fn discard(folder: &Folder, epoch: u32) -> io::Result<()> {
 }
 
 /// Erases what it can of any epochs that were never put in place.
-pub(super) fn erase_incoming(home: &Path) {
+fn erase_incoming(home: &Path) {
     let all = entries(home).unwrap_or_default();
     for (_, path) in all.iter().filter(|it| it.0.starts_with(INCOMING)) {
         if let Err(error) = erase(path) {

@@ -2,7 +2,7 @@
 //! this process alone finds them under the paths that they will have.
 //!
 //! A restart goes back to the last epoch on the disk, and catches up from there. So until an epoch is
-//! [saved](save), no earlier one is erased, and the store takes no write in it.
+//! [saved](super::epochs::save), no earlier one is erased, and the store takes no write in it.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,8 +12,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use zeroize::Zeroizing;
 
-use super::epochs::{erase_incoming, incoming, lock_home};
-use crate::folder::{create_private_file, create_private_folder, sync};
+use crate::folder::{create_private_file, create_private_folder};
 
 /// The content of an epoch's folder, by name.
 pub(super) type Files = BTreeMap<String, Zeroizing<Vec<u8>>>;
@@ -33,6 +32,10 @@ fn with<T>(file: &Path, work: impl FnOnce(&mut Files, &str) -> T) -> Option<T> {
 
 pub(super) fn keep(epoch: PathBuf, files: Files) {
     held().insert(epoch, files);
+}
+
+pub(super) fn files_of(epoch: &Path) -> Option<Files> {
+    held().get(epoch).cloned()
 }
 
 /// Returns whether it was unsaved.
@@ -82,25 +85,4 @@ pub(super) fn write(file: &Path, content: &[u8]) -> bool {
 pub(super) fn write_folder(path: &Path, files: &Files) -> io::Result<()> {
     create_private_folder(path)?;
     (files.iter()).try_for_each(|(name, it)| create_private_file(&path.join(name), it).map(drop))
-}
-
-/// Puts `epoch` on the disk, if it is not there yet.
-pub(crate) fn save(epoch: &Path) -> io::Result<()> {
-    let Some(home) = epoch.parent().filter(|_| has(epoch)) else {
-        return Ok(());
-    };
-    let _turn = lock_home(home)?;
-    let files = held().get(epoch).cloned();
-    // `rekey` may have brought it meanwhile.
-    if let Some(files) = files.filter(|_| !epoch.exists()) {
-        let incoming = incoming(home)?;
-        write_folder(&incoming, &files)
-            .and_then(|()| files.keys().try_for_each(|it| sync(&incoming.join(it))))
-            .and_then(|()| sync(&incoming))
-            .and_then(|()| fs::rename(&incoming, epoch))
-            .inspect_err(|_| erase_incoming(home))?;
-    }
-    sync(home)?;
-    forget(epoch);
-    Ok(())
 }
