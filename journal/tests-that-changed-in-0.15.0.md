@@ -63,3 +63,5 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `an_order_that_is_sent_again_after_a_wipe_…` | An order that a lost disk had taken, and whose last run has passed, is `unknown` where it was `expired` | The old answer was false for an order that had arrived. It still pins one answer, and `check` still refuses `unknown` from a sound disk |
 | `check`'s rule for `delivered` | A learned result counts if the rover told it later, and a run had counted that rover between the order's run and the answer | The first rule took the time of the question for the time of learning. It failed a sound play, in which the addressee had committed the next run and was asked six runs later. A rover that never tells the result, or was in no run since, still fails. The storm test checks the exact moment |
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |
+| `an_order_is_delivered_only_once_its_addressee_holds_it` | `delivered` may name the run that the addressee learned, where it had to name the repeat | A learned result is a receipt now. The test reads the order from the addressee's own store, in the run that is named |
+| `replays::a_roll_call_is_planned_…`, `nor_does_one_that_catches_up_…` | The epoch is given as by `--catch-up` | An offered epoch now waits for a run to confirm it, and a script plays none. The plans and pledges are checked as before |

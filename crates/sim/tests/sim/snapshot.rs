@@ -103,7 +103,7 @@ fn after_the_whole_fleet_restarts_the_first_run_counts_every_sound_disk() {
 }
 
 #[test]
-fn an_order_is_delivered_only_once_its_addressee_has_committed_it() {
+fn an_order_is_delivered_only_once_its_addressee_holds_it() {
     on_every_schedule(|sim| {
         sim.order(0, order("go", Some(7), 2)).unwrap();
         play_to_guard(sim);
@@ -115,6 +115,11 @@ fn an_order_is_delivered_only_once_its_addressee_has_committed_it() {
         let orders = [(); 3].map(|()| play(sim)["orders"].take());
         assert_eq!([&orders[0], &orders[2]], [&json!([]); 2]);
         assert_eq!(orders[1][0]["given"], 1);
-        assert_eq!(fate(sim, 0, "go"), delivered(5, 0));
+        let Some(OrderFate::Delivered { run, .. }) = fate(sim, 0, "go") else {
+            panic!("it is not delivered");
+        };
+        // It may have learned the first result before the order was carried again.
+        let held = committed(sim, 7, run).or(crate::learned::learned(sim, 7, run));
+        assert_eq!(held.unwrap().result["orders"][0]["text"], "go");
     });
 }

@@ -9,12 +9,19 @@ use quiet_mesh_core::{PhaseKind, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_scenario::{Post, Scenario};
-use quiet_mesh_station::{Folder, Roster};
+use quiet_mesh_station::{Folder, Roster, catch_up};
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
-use crate::relays::{announcement, rekey};
+use crate::relays::announcement;
 use crate::script::{Script, answers, encoded};
+
+/// A script plays no run that could confirm an epoch, so the station is told that the others have it.
+fn rekey(site: &Site, id: StationId, announcement: &[u8]) {
+    let given = (announcement, Default::default());
+    catch_up(&site.folder(id), given, None, &Default::default()).unwrap();
+    site.client(id).reload().unwrap();
+}
 
 /// Whether the station at `place` has a plan for a block, and a frame for its first slot.
 fn play(site: &Site, clock: Clock, script: &Script, place: Place, at: (Run, u64)) -> [bool; 2] {
