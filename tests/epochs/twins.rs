@@ -106,7 +106,14 @@ fn season(twin: usize, dead_relay: Option<usize>) -> (Vec<String>, Vec<Recording
         "move fleet --ground ground.csv",
     ] {
         let change = fleet.change(line);
-        let first_run = fleet.see_through(timings.len() as u64, &change);
+        // A move's announcement is long, and takes one run more to cross.
+        let next_run = timings.len() as u64;
+        let is_long = line.starts_with("move") && change["first_run"] == next_run + 3;
+        if is_long {
+            fleet.play_through(next_run);
+            assert_eq!(fleet.result(0, next_run)["follows"], next_run - 1);
+        }
+        let first_run = fleet.see_through(next_run + u64::from(is_long), &change);
         let it = fleet.roster(change["out"].as_str().unwrap());
         timings.resize(first_run as usize, timings[timings.len() - 1].clone());
         timings.push(Timing::of(&it.class));
