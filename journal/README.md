@@ -42,6 +42,7 @@ Older entries use older words, which the first of these lists.
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
+| [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
 | [Relays that vote](relays-that-vote.md) | A model check of the design finds five changes to it. It has an order in which to build | Not built |
 | [Frames as types](frames-as-types.md) | Each frame is a type, reading past its end is an error, and a relay is split by phase | Stands |
 | [The firmware's wires](the-firmware-s-wires.md) | No wire can stop the firmware, or make its time wrong | Stands |

@@ -65,3 +65,42 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |
 | `an_order_is_delivered_only_once_its_addressee_holds_it` | `delivered` may name the run that the addressee learned, where it had to name the repeat | A learned result is a receipt now. The test reads the order from the addressee's own store, in the run that is named |
 | `replays::a_roll_call_is_planned_…`, `nor_does_one_that_catches_up_…` | The epoch is given as by `--catch-up` | An offered epoch now waits for a run to confirm it, and a script plays none. The plans and pledges are checked as before |
+
+## The second reading
+
+A model that wrote none of this compared the tests, the judges and `docs/promises.md` with c8cfeefc, as far as dae45153. It read the mended tests and did not run them.
+It did not read the firmware's tests, the pages' tests, most unit tests inside `src/`, or the new model of relays that vote.
+
+### Found and mended
+
+| What was weaker | Now |
+|---|---|
+| `see_through` told a move by its `unserved`, which every change has. So the tests that use it allowed a theft four runs, and `see_committed` allowed a move any number | Three runs, and five for a move |
+| The storm of orders counted holders after 24 calm runs, when all have learned everything | It counts them when `delivered` is first told |
+| An order to all was `delivered` with over half of the rovers, not a quorum | A quorum |
+| `docs/promises.md` had made the known causes of `unknown` part of the promise | Its paragraph is as in 0.14.0 |
+| The season's judge let a command fail for good if it had waited, and put no limit on a theft's first run | Both are rules |
+| The judge of `search --changes` let any epoch with fewer rovers begin unconfirmed | Each needs a decided run, or four fifths of the fence |
+| `mishaps` had 3 seeds of 16 steps, and `with_no_fence_a_forced_epoch_…` passed a split fleet | 4 of 24, and one epoch |
+| No test had a replaced operator key, an input to a field that was taken back, a withdrawal that only the log has, or a roll's answer on its way back | Each has one |
+| The known issue of a spare whose change is dropped had lost its row. Played, the spare still began its epoch alone | `the_hardware_of_a_change_that_has_lost_…` |
+| Played, a theft waited for a retirement that was due three runs after it | `a_theft_goes_ahead_of_a_retirement_…` |
+
+### Still weaker
+
+| What | Cure |
+|---|---|
+| A theft just after another change takes four or five runs, where two tests held it to three. It is a known issue | Let it go ahead of any change that has not begun |
+| With no fence two rival epochs can both begin, which is a known issue. `rovers_that_begin_an_epoch_that_was_taken_back_are_the_only_ones_to_commit` showed on daemons that only one side then commits, and has no successor there | Play it with two copies of the operator's folder |
+| A bare MQTT repeat after a lost gateway state and log ends `unknown`, and a refused correction is judged afresh. Five tests and the season's bare client now send dates. The season's judge also sees no `undated` or `unconfirmed` answer that is not final | The changelog has the step. Keep one client in the season that sends no date |
+| `check` passes a `delivered` that was told before its addressee learned the result, if a run had counted that rover. The storm has orders to all only | Record when a rover learns a result |
+| `check` takes the roster of any run up to the answer, aborted ones too. No verdict tests that, or the rule for an earlier carrier | Take only decided or followed runs, and add both verdicts |
+| The seeded seasons of `tests/epochs` are gone, and a play of `faults/season` cannot be repeated. None plays a rest, so the judge's rules for rests are idle | Put `rest` back among the crew's changes |
+| `tests/epochs/skips` held that a number which is no run is no abort. A rest [is told as aborts](the-old-cases-on-0.15.0.md#what-has-come-back), and no test objects | Give a rested number no outcome, and restore the test of the export |
+| Nothing crashes at each step of taking an announcement on real files, as `outlook/tests.rs` did | Do so for one change and its rival |
+| `a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_…` and `a_start_while_it_was_shut_out_…` are gone, but a theft that drops a retirement reaches the same state. Played once, such a rover was back in the second run after it came into reach | Restore both with a theft |
+| `an_epoch_that_0_2_0_made_by_hand_gives_up_its_number`, and its twin for 0.3.0, are gone | Restore them, or show that the tests of those releases' take-backs cover them |
+| `a_misled_rover_that_overhears_…` was changed after it failed with a rest, for a cause that is not known | Trace it |
+| Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. `.ci/deep` has no `search --changes` | Run `.ci/deep` before a release, with that added |
+
+The move of the hiding twins may also take a fourth run. The other rows of the first table that were read are as they say.
