@@ -61,7 +61,7 @@ Only the last two runs confirm. If any did, an epoch that is planned for next we
 Between the fourth row and the fifth the search's operator began to refuse a station that had lost its fleet, as the `fleet` commands do, so the figures before and after do not compare exactly.
 Reading for more of the last kind showed that at a rest of 2, half of the batteries would never have been reported.
 
-Six bugs were planted in the new code, and 24 seeds found each: a fence for which one relay stands (6 seeds), a start one run early (24), no ranking of rivals (8), no search (11), a beacon that confirms nothing (10) and a rest in the wrong runs (8).
+Six bugs were planted in the code as it now is, and 24 seeds found each: a fence for which one relay stands (9 seeds), a start one run early (24), no ranking of rivals (7), no search (12), a beacon that confirms nothing (11) and a rest in the wrong runs (9).
 
 ## What an independent test found
 
@@ -76,7 +76,7 @@ The firmware overflowed its flash by 67 kB for one commit, since making a `Fount
 
 ## What is left
 
-- **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. The fence's figure, like those above and the planted bugs', is from before the last rule for confirming. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
+- **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. The fence's figure, like those above, is from before the last rule for confirming, which has had only 24 seeds. None has had the 20,000 that were wanted. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
 - **The stand-in plays one timetable.** The other side only overhears. So it shows a heal, but not the runs of the side that waits, nor that side's search.
   The search does play several timetables in one period.
 - **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.
@@ -85,4 +85,5 @@ The firmware overflowed its flash by 67 kB for one commit, since making a `Fount
 - **With over a fifth of the fence down and no quorum,** only an epoch by hand takes force.
 - **The search has its own driver,** of 200 lines. It does not play the daemon's files or the firmware's flash, new hardware, epochs by hand, or a clock that is wrong by more than three runs.
 - **The folder code still has several waiting epochs,** for a return from a wrong clock, for a round by hand behind another, and for folders of 0.14.0. The rules see only the first.
+- **A rest's numbers are aborts** to every client, export and counter, and they age orders. Nothing tells them from runs that failed.
 - **`Numbering` stays,** read-only, for the numbers that earlier releases skipped.

@@ -45,7 +45,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |
 | A season's bare MQTT client | Its repeats carry the date or the `given`, as the manual says, and it repeats an `unknown` that is not final | The judge is unchanged. `test_a_bare_key_counts_once_…` has the repeats with no date |
-| `Fleet::see_through`, `a_fleet_can_be_changed_after_its_floor_…` | A move may take one run more | Not as strict, [by design](changes-in-the-core.md#why-a-change-needs-a-confirmation). Every other change keeps its limit, and no run may be lost |
+| `twins_have_one_fence_…`, `a_fleet_can_be_changed_after_its_floor_…` | A move may take one run more | Not as strict, [by design](changes-in-the-core.md#why-a-change-needs-a-confirmation). Every other change keeps its limit, and no run may be lost |
 | `a_theft_takes_force_once_the_only_station_that_has_it_is_back` | The theft is in force with the third run after the heal, not the second | One run later, by the same design. It now asks for every rover in the two runs before |
 | `known_issue_the_small_side_of_a_broken_fence_…` | It passes, and goes on through the heal | Stricter |
 | `an_epoch_that_is_forced_on_one_relay_…`, `…_on_a_stopped_relay_does_not_spread_part_of_the_way` | The others may take the epoch, all together | The count in each of 20 runs is as it was, and the others must end in one epoch |
