@@ -74,6 +74,15 @@ Six bugs were planted in the code as it now is, and 24 seeds found each: a fence
 
 The firmware overflowed its flash by 67 kB for one commit, since making a `Fountain` links RaptorQ's encoder.
 
+## A commit must not start a new timetable
+
+The third rule let a commit confirm any change while over a fifth of the fence was down. A post hears a new timetable begin, so it then learned that a quorum of
+rovers was on that side. That is one bit, but it breaks the rule that nothing a rover does may change what a post hears, and 0.14.0 kept that rule here.
+
+So a commit now confirms only an epoch with the same shift and the same rest. An `add` or a move waits for four fifths of the fence. The test that pinned the old rule
+shows the difference: the committing side was in epoch 1 during the break, and now stays in epoch 0 until the heal. The independent test of changes came before this step.
+The way in which a station follows a beacon still asks whether its last run committed. Nobody has compared the taps of twin fleets through a break and a heal.
+
 ## What is left
 
 - **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. The fence's figure, like those above, is from before the last rule for confirming, which has had only 24 seeds. None has had the 20,000 that were wanted. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.

@@ -238,7 +238,13 @@ fn changeover(identity: &Identity, fleet: &Arc<Fleet>, salt: u64) -> Changeover 
     let (timing, held) = (fleet.timing().clone(), &identity.held[0]);
     let key = &held.recipient.courier_key;
     let courier = Courier::new(timing, identity.id, salt, key, held.serial, None);
-    Changeover::new(fleet.clone(), identity.id, held.serial, Some(courier))
+    Changeover::new(
+        fleet.clone(),
+        identity.id,
+        held.serial,
+        held.shift_ns,
+        Some(courier),
+    )
 }
 
 impl<F: Nor> Host for Rover<F> {

@@ -31,18 +31,20 @@ fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
     fleet.play_until(runs, |run| fleet.result(0, run)["count"] == ROVERS);
 }
 
+/// Posts would hear its timetable begin, and so learn that the side has a quorum of rovers.
 #[test]
-fn an_add_begins_on_the_side_that_commits_and_the_other_follows_after_a_heal() {
+fn an_add_waits_on_the_side_that_commits_and_begins_on_both_after_a_heal() {
     let fleet = broken_between_quorum_and_relays();
     fleet.write("new.csv", "x_m,y_m\n400,0\n");
     fleet.change("add fleet new.csv");
     fleet.play(4..=8);
     assert!((4..=8).all(|run| fleet.result(0, run)["count"] == 10));
-    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [1, 0]);
+    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [0, 0]);
     fleet.run("steer air heal");
     fleet.play_until(9..21, |run| {
         let result = fleet.result(0, run);
-        result["count"] == 16 && result["relays_down"] == json!([])
+        let have_begun = [0, 20].map(|id| fleet.status(id)["epoch"].take()) == [1, 1];
+        have_begun && result["count"] == 16 && result["relays_down"] == json!([])
     });
 }
 

@@ -35,6 +35,8 @@ pub enum Heard {
 pub struct Changeover {
     fleet: Arc<Fleet>,
     id: StationId,
+    /// That of the epoch in force.
+    shift_ns: i64,
     holdings: Holdings,
     /// None for a station of release 0.1.0, which has no key for announcements.
     pub courier: Option<Courier>,
@@ -66,12 +68,14 @@ impl Changeover {
         fleet: Arc<Fleet>,
         id: StationId,
         in_force: Serial,
+        shift_ns: i64,
         courier: Option<Courier>,
     ) -> Self {
         let (is_newcomer, pending) = (courier.as_ref().is_some_and(Courier::withholds), None);
         Changeover {
             fleet,
             id,
+            shift_ns,
             holdings: Holdings {
                 in_force,
                 is_newcomer,
@@ -329,7 +333,11 @@ impl Changeover {
         let mut holders = BTreeSet::from_iter(node.holders(bytes));
         holders.retain(|&id| self.fleet.index_of(id).is_some());
         // Only one side of a break commits. A whole fence needs no rover, so that a theft takes force at night.
-        let committing = report.filter(|it| it.stall.is_none());
+        // Posts hear a new timetable begin, so that must not follow from a commit, which rovers bear on.
+        let sounds_the_same = self.pending().is_some_and(|it| {
+            (it.epoch.shift_ns, it.epoch.rest) == (self.shift_ns, self.fleet.rest())
+        });
+        let committing = report.filter(|it| it.stall.is_none() && sounds_the_same);
         is_whole_fence(&self.fleet, holders.len())
             || (committing.and_then(|it| company_in(&self.fleet, it)))
                 .is_some_and(|up| 2 * holders.len() > up)

@@ -17,6 +17,10 @@ pub struct Successor {
     pub ancestors: Ancestors,
     /// Whether it shuts out hardware that was stolen.
     pub is_theft: bool,
+    /// Where in the period its runs start. A new timetable or fence moves that.
+    pub shift_ns: i64,
+    /// It plays one run in so many.
+    pub rest: Run,
 }
 
 /// How an epoch has come to a station.
@@ -96,6 +100,8 @@ impl Successor {
             first_run: charter.first_run,
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
+            shift_ns: charter.shift_ns,
+            rest: trailer.rest.max(1).into(),
         }
     }
 

@@ -7,7 +7,7 @@
 //! Invariants:
 //! 1. A station's epochs form one line: each descends from the one before.
 //! 2. Nothing that a run carries displaces a confirmed epoch, at a station that is with its fleet.
-//! 3. In a whole fence no rover bears on when an epoch begins, since posts hear a new timetable.
+//! 3. On a fence no commit confirms a new timetable, since posts hear that begin.
 
 mod changeover;
 mod contact;

@@ -238,7 +238,13 @@ fn changeover(held: &Held, id: StationId, salt: u64) -> Changeover {
         epoch.serial,
         beacon,
     );
-    Changeover::new(epoch.fleet.clone(), id, epoch.serial, Some(courier))
+    Changeover::new(
+        epoch.fleet.clone(),
+        id,
+        epoch.serial,
+        epoch.shift_ns,
+        Some(courier),
+    )
 }
 
 /// The plan of a radio that searches, or is shut out.

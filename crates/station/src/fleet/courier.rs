@@ -35,6 +35,7 @@ impl Identity {
             self.fleet.clone(),
             self.id(),
             self.serial(),
+            self.card.roster.shift_ns,
             courier,
         ))
     }
