@@ -169,19 +169,15 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         yield what, "orders", Record(record.summary, record.history, events)
     never_sent = {"type": "order", "text": "", "to": None}
     yield "an order that is never delivered", "orders", with_event(later | never_sent)
-    yield (
-        "an order called delivered that its addressee lacks",
-        "orders",
-        changed(
-            lambda it: (
-                aborted(it)
-                if it["type"] == "outcome"
-                and it["run"] == delivered["run"]
-                and it["station"] != sent["station"]
-                else it
-            )
-        ),
-    )
+
+    def unheard(line: Line) -> Line:
+        if line["type"] not in ("outcome", "learned") or line["run"] > delivered["run"]:
+            return line
+        if line["station"] == sent["station"] != sent["to"]:
+            return line
+        return aborted(line) if line["type"] == "outcome" else line | {"type": "seen"}
+
+    yield "an order called delivered that its addressee lacks", "orders", changed(unheard)
     for what, text in (("an order that nobody sent", ""), ("an order in every run", sent["text"])):
         yield (
             what,

@@ -67,6 +67,8 @@ def judge_orders(
             verdict.require(is_due, "orders", sender, run, "carried again after it had arrived")
             carriers[text].add(run)
     epochs = [it for it in record.events if it["type"] == "epoch"]
+    # A rover that has learned a result gives a receipt too.
+    learned = {(it["station"], it["run"]) for it in record.events if it["type"] == "learned"}
     last_status: dict[str, str] = {}
     for fate in (it for it in record.events if it["type"] == "order-fate"):
         text, sender, status, run = (
@@ -83,7 +85,15 @@ def judge_orders(
                 it for epoch in epochs if epoch["first_run"] <= run + 1 for it in epoch["retired"]
             )
             addressees = rovers.keys() - set(retired) if to is None else {to}
-            lacking = sum(rovers[it].outcomes.get(run) == "aborted" for it in addressees)
+            held_in = [it for it in carriers[text] if it <= run]
+            lacking = sum(
+                rovers[it].outcomes.get(run) == "aborted"
+                and not any(
+                    rovers[it].outcomes.get(at) == "committed" or (it, at) in learned
+                    for at in held_in
+                )
+                for it in addressees
+            )
             is_true = lacking <= fate.get("unconfirmed", 0)
             verdict.require(is_true, "orders", sender, run, "never reached its addressee")
         elif status not in OPEN:

@@ -13,8 +13,11 @@ use crate::records::{ADOPTED, HANDOVERS, HELD, OUTBOX, Records, SNAPSHOT, UNPROV
 /// A row began with its term, and the counts of its run and of its claim's.
 const RUN_COLUMNS: usize = 3;
 
-/// An empty list: of the notes that a proposal has gained at its end, or the receipts that an outbox has.
+/// An empty list, of the notes that a proposal has gained at its end.
 const NONE_SINCE: &[()] = &[];
+
+/// The same for an outbox: the receipts that it owes, and the orders that a lost disk had taken.
+const OUTBOX_GAINS: [&[()]; 2] = [NONE_SINCE; 2];
 
 /// An epoch, and one of its runs.
 type Page = (u32, Run);
@@ -180,7 +183,7 @@ pub(crate) fn convert(
     if let Some(value) = records.get(OUTBOX)? {
         write.push(match value.format {
             ..6 => outbox_of_format_5(value)?,
-            _ => encoded(Record::Outbox, &(Raw(value.bytes), NONE_SINCE)),
+            _ => encoded(Record::Outbox, &(Raw(value.bytes), OUTBOX_GAINS)),
         });
     }
     match records.get(UNPROVEN)? {
@@ -242,7 +245,7 @@ fn outbox_of_format_5(mut value: Value) -> Result<(Record, Vec<u8>)> {
         Vec::from_iter(open),
         Vec::from_iter(ended),
         before_deadline,
-        NONE_SINCE,
+        OUTBOX_GAINS,
     );
     Ok(encoded(Record::Outbox, &outbox))
 }
