@@ -17,7 +17,7 @@ a commit in this repository.
 | 7 | [Relays are blind](blind-relays.md) | They stand where the rival walks | Relays that held every key |
 | 8 | [A quorum saves the book](the-book.md) | Nothing less keeps a committed run from being undone | [Building on the newest commit](what-a-run-takes-over.md) |
 | 9 | [Each rover keeps one log](one-log.md) | A fate that is worked out from clues is sometimes false | [Three sums](recovering-from-a-lost-disk.md) |
-| 10 | [Epochs form one chain](one-chain-of-epochs.md) | A tool cannot know which epochs have begun | [Superseding](superseding-an-epoch.md) |
+| 10 | [One change at a time, decided in the core](changes-in-the-core.md) | No search could play epochs that waited, cancelled each other and began by the clock | [A chain of waiting epochs](one-chain-of-epochs.md) |
 | 11 | [Old formats stay at the door](old-formats-at-the-door.md) | Every release's data must open, in a core that knows one format | Types that were generic over their past |
 | 12 | [The audit plays the core's own relays](a-rival-for-the-thin-fence.md) | A classifier misses rare failures, so it counts the runs that bare a rover | [A model of the fence](a-rival-built-for-the-fence.md) |
 

@@ -31,3 +31,8 @@ A total cannot lower a tally. A correction does, and a late repeat of the wrong 
 ## Tests
 
 `crates/search/tests/ledger/totals.rs` plays 60 seeded histories of 40 steps, with wipes, images, cuts, wrong clocks, seasons and late repeats. No run may count more than was sent in its season, or less than was told as counted.
+
+## A total behind a waiting correction
+
+A gateway's test hung in 4 of 24 plays on two busy cores. The sum was right each time. A run had counted 1,000, a correction of 900 waited, and the next total, 150, was
+told `counted` at once, since 1,000 is more. Its writer then stops, though no run has the 50 that it adds. A total now waits while a correction does.

@@ -101,6 +101,18 @@ fn no_image_that_holds_a_total_undoes_its_correction() {
     }
 }
 
+#[test]
+fn a_total_that_follows_a_waiting_correction_waits_too() {
+    let mut fleet = Fleet::new();
+    fleet.send_total(0, 1000).unwrap();
+    assert_eq!(fleet.play(1), 1000);
+    fleet.add(-900);
+    assert_eq!(fleet.send_total(0, 150).unwrap().fate, TotalFate::Waiting);
+    assert_eq!(fleet.play(1), 150);
+    let report = fleet.report_total(0, 150).unwrap();
+    assert_eq!((report.fate, report.counted), (TotalFate::Counted, 150));
+}
+
 /// The writer's old messages come again at any time. No run may count more than it has sent in that
 /// season, nor less than it was told is counted.
 #[test]

@@ -82,7 +82,8 @@ impl Log {
         };
         let run = run.filter(|&it| it < open_run && counted > 0);
         let counted = run.map_or(0, |_| counted);
-        let fate = match counted >= total {
+        // A correction that waits will take from what was counted, and this total may be what makes up for it.
+        let fate = match (total..=tally).contains(&counted) {
             true => TotalFate::Counted,
             false => TotalFate::Waiting,
         };
