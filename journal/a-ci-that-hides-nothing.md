@@ -65,3 +65,8 @@ Now each history ends with a bare repeat of every key that the machine in servic
 
 All 106 plays of a first `--quick` found their bugs. CI keeps those that are quick and find a bug within the first seeds. "A proposal on an older snapshot" took seed 919 of 1,000, which any change to the frames would move.
 The deep model checks' plays and the controls were not played again.
+
+## The whole run
+
+From a fresh clone of cdd64b6b on an idle machine with 32 cores, `.ci/run` took 681 s, where 0.14.0's took 1,542 s in CI. The downloads were cached.
+Three parts end together and set that time: the tests at 680 s, the planted bugs at 674 s and the model check at 662 s.

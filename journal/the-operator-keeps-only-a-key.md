@@ -69,3 +69,15 @@ New seeds on real processes, with no fault spared, on a machine whose load was 2
 | | | | A command that had waited found its station without the time, in mid-changeover (102) | Fixed: it waits for that too |
 | | | | A correction was refused as of an old season, after an old image (108) and after a gateway's old state (110) | Not traced further |
 | | | | An input with a receipt ended `unknown`, after a lost log and a restart of the whole fleet (101) | Not traced |
+
+## Twenty seasons after those fixes
+
+On cdd64b6b, seeds 150100001 to 150100020 were played ten at a time, with no fault spared: `python3 -m faults season SEED`. **Eleven passed.**
+
+| Failed by | Seeds |
+|---|---|
+| One to five owed commits that were missed, and nothing else | 002, 004, 005, 008, 014, 016, 018, 020 |
+| The same, and a new season that was late at one station | 012 |
+
+No input's fate, sum or order was wrong. The missed commits are not traced. 0.14.0 passed 52 of 60, though its seasons had other commands, so progress is worse than it was.
+On the same commit, `search --changes --cells --first-seed 5000 --seeds 200` had no failure.
