@@ -68,7 +68,17 @@ def judge_orders(
             carriers[text].add(run)
     epochs = [it for it in record.events if it["type"] == "epoch"]
     # A rover that has learned a result gives a receipt too.
-    learned = {(it["station"], it["run"]) for it in record.events if it["type"] == "learned"}
+    learned_in: dict[tuple[int, int], int] = {}
+    for event in (it for it in record.events if it["type"] == "learned"):
+        learned_in.setdefault((event["station"], event["run"]), event["at"]["run"])
+
+    def has_learned(rover: int, run: int, by: int) -> bool:
+        """It may have been asked long after. Its receipt then took a later run that counted it."""
+        later = (it for at, it in decisions.items() if run < at <= by)
+        return (rover, run) in learned_in and (
+            learned_in[rover, run] <= by or any(rover not in it.excluded for it in later)
+        )
+
     last_status: dict[str, str] = {}
     for fate in (it for it in record.events if it["type"] == "order-fate"):
         text, sender, status, run = (
@@ -89,7 +99,8 @@ def judge_orders(
             lacking = sum(
                 rovers[it].outcomes.get(run) == "aborted"
                 and not any(
-                    rovers[it].outcomes.get(at) == "committed" or (it, at) in learned
+                    rovers[it].outcomes.get(at) == "committed"
+                    or has_learned(it, at, fate["at"]["run"])
                     for at in held_in
                 )
                 for it in addressees

@@ -82,6 +82,8 @@ rovers was on that side. That is one bit, but it breaks the rule that nothing a 
 So a commit now confirms only an epoch with the same shift and the same rest. An `add` or a move waits for four fifths of the fence. The test that pinned the old rule
 shows the difference: the committing side was in epoch 1 during the break, and now stays in epoch 0 until the heal. The independent test of changes came before this step.
 The way in which a station follows a beacon still asks whether its last run committed. Nobody has compared the taps of twin fleets through a break and a heal.
+A second reader confirmed that this shows posts the same bit, inverted: `could_confirm` should ask only `is_whole_fence` for a new timetable. A commit can also confirm a rival that
+blocks such a timetable, and parked rovers count toward the four fifths. None of the three is mended.
 
 ## What is left
 

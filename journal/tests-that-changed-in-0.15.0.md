@@ -61,7 +61,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |
 | `test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out` | The rover is cut off for its last run, where two others were killed. A station is now shut out for good only once the change has committed | The same answers, for an input that no run counted |
 | `an_order_that_is_sent_again_after_a_wipe_…` | An order that a lost disk had taken, and whose last run has passed, is `unknown` where it was `expired` | The old answer was false for an order that had arrived. It still pins one answer, and `check` still refuses `unknown` from a sound disk |
-| The rule for `delivered` in `faults/orders.py` | An addressee that aborted the run counts if it has learned it, or holds an earlier run that carried the order | Such a rover gives a receipt now, and the old rule failed a sound play. Its control now takes those away too, and is caught. No second reader has seen this row, or the next |
+| The rule for `delivered` in `faults/orders.py` | An addressee that aborted the run counts if it has learned it, or holds an earlier run that carried the order | Such a rover gives a receipt now, and the old rule failed a sound play. Its control now takes those away too, and is caught. A second reader found that it had no bound in time, so it now has `check`'s. No control plays that bound |
+| `plant-bugs`, `known-issues/lib/fleet.py`, `a_change_of_the_bytes_…` | The relay's assertion that a whole proposal stays counts as a catch. Replacements go one at a time. The digest of layout 7 is pinned anew | The first is slightly weaker, since it counts for any planted bug. Changes no longer overlap, and layout 7 is new in this release |
 | `an_add_waits_on_the_side_that_commits_…` | It expects the add to wait for the heal, where it began during the break | Its beginning showed posts a commit |
 | `check`'s rule for `delivered` | A learned result counts if the rover told it later, and a run had counted that rover between the order's run and the answer | The first rule took the time of the question for the time of learning. It failed a sound play, in which the addressee had committed the next run and was asked six runs later. A rover that never tells the result, or was in no run since, still fails. The storm test checks the exact moment |
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |

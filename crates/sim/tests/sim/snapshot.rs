@@ -115,7 +115,11 @@ fn an_order_is_delivered_only_once_its_addressee_holds_it() {
         let orders = [(); 3].map(|()| play(sim)["orders"].take());
         assert_eq!([&orders[0], &orders[2]], [&json!([]); 2]);
         assert_eq!(orders[1][0]["given"], 1);
-        let Some(OrderFate::Delivered { run, .. }) = fate(sim, 0, "go") else {
+        let Some(OrderFate::Delivered {
+            run: run @ (1 | 5),
+            unconfirmed: 0,
+        }) = fate(sim, 0, "go")
+        else {
             panic!("it is not delivered");
         };
         // It may have learned the first result before the order was carried again.
