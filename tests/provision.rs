@@ -103,8 +103,16 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
     let fleet = roster(dir, "last").fleet(&Catalog::default());
     let link = fleet.unwrap().link().clone();
     let voters = |epoch| {
-        let has_vote =
-            |&id: &u16| link.margin(Electorate { epoch, quorum: 1 }, [id].into_iter()) == 0;
+        let has_vote = |&id: &u16| {
+            link.margin(
+                Electorate {
+                    epoch,
+                    is_fixed: false,
+                    quorum: 1,
+                },
+                [id].into_iter(),
+            ) == 0
+        };
         Vec::from_iter(link.ids().filter(has_vote))
     };
     assert_eq!((link.floor.epoch, link.floor.quorum), (0, 5));

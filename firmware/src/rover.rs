@@ -54,7 +54,7 @@ impl<F: Nor> Rover<F> {
         let fleet = held.papers(&store)?.fleet(identity.id, &catalog)?;
         let mut boot = Boot::Restart { salt };
         if !identity.has_run {
-            store.put(&first_write(&fleet, &store)?)?;
+            store.put(&first_write(&fleet, identity.id, &store)?)?;
             (identity.has_run, boot) = (true, Boot::First { salt });
             vault.save(&identity)?;
         }

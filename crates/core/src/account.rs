@@ -1,4 +1,4 @@
-//! What a rover answers for from run to run: what it enters, what it saves before it votes, and when
+//! What a station answers for from run to run: what it enters, what it saves before it votes, and when
 //! it may trust its own disk.
 
 use alloc::sync::Arc;
@@ -18,6 +18,7 @@ use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
 use crate::storage::snapshot_record::{self, Kept};
 use crate::storage::store::load;
+use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
 use crate::{
     Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, StationId, Store, StoreError, Time,
@@ -28,6 +29,8 @@ pub(crate) struct Account {
     fleet: Arc<Fleet>,
     id: StationId,
     pub saver: Saver,
+    /// A fixed station's part. A parked rover has all the rest too, as a client.
+    pub voter: Voter,
     /// The newest that the rover holds.
     pub snapshot: Arc<Snapshot>,
     /// What its entries say of its store, until it holds a proposal.
@@ -64,7 +67,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.snapshot, self.caveat).hash(state);
+        (&self.saver, &self.voter, &self.snapshot, self.caveat).hash(state);
         (&self.outbox, self.committed, self.memos).hash(state);
         (&self.saved_outbox, self.idle_run, &self.entered_behind).hash(state);
     }
@@ -111,6 +114,7 @@ impl Account {
             fleet,
             id,
             saver,
+            voter: Voter::default(),
         };
         // A later store may have had any of them delivered.
         if account.saver.keeper.was_put_back {
@@ -179,9 +183,9 @@ impl Account {
         }
     }
 
-    /// Until it has held a proposal, the rover counts toward a quorum only if every rover has entered.
+    /// Until it has held a proposal, the station counts toward a quorum only if every voter has entered.
     pub fn leave_quorums(&mut self) {
-        self.caveat = Some(Caveat::Copied);
+        (self.caveat, self.voter.is_copy) = (Some(Caveat::Copied), true);
     }
 
     pub fn is_disk_sound(&self) -> bool {
@@ -238,12 +242,16 @@ impl Account {
         self.save_outbox();
     }
 
+    /// Whether the rover's entry in `run` still waits for the disk.
+    pub fn is_logging(&self, run: Run) -> bool {
+        (self.saver.steps()).any(|step| matches!(step, Step::Enter(it) if *it == run))
+    }
+
     /// What the rover brings to `run`, once the log has that.
     pub fn enter(&mut self, run: Run) -> Option<(Entry, Option<Bundle>)> {
         self.saver.lineage.note_clock(run);
         let (fleet, keeper) = (&*self.fleet, &self.saver.keeper);
-        let is_logging = |step: &Step| matches!(step, Step::Enter(it) if *it == run);
-        if self.saver.steps().any(is_logging) {
+        if self.is_logging(run) {
             return None;
         }
         let Some(input) = keeper.entry(run).filter(|_| !self.saver.is_stale()) else {
@@ -298,6 +306,17 @@ impl Account {
         self.saver.vote_after(proposal.run());
     }
 
+    /// The same at a fixed station, whose `replica` has the proposal of `run`.
+    pub fn save_replica(&mut self, run: Run, replica: Vec<u8>) {
+        self.voter.save(&self.fleet, run, replica, &mut self.saver);
+        // A parked rover's lineage follows the snapshot that it has opened.
+        if !self.fleet.is_rover(self.id) {
+            let lineage = &mut self.saver.lineage;
+            lineage.newest_snapshot = lineage.newest_snapshot.max(Some(run));
+            lineage.home = self.new_home.take().or(lineage.home);
+        }
+    }
+
     /// Takes the snapshot that a run's proposal leaves, whether or not the run is known to be decided.
     /// A relay keeps no inputs on its disk.
     pub fn take_snapshot(&mut self, snapshot: Arc<Snapshot>) {
@@ -305,7 +324,8 @@ impl Account {
             self.keep(Kept::Snapshot(Snapshot::clone(&snapshot)));
             self.saver.lineage.home = self.new_home.take().or(self.saver.lineage.home);
         }
-        (self.snapshot, self.caveat) = (snapshot, None);
+        (self.snapshot, self.caveat, self.entered_behind) = (snapshot, None, 0..0);
+        self.voter.is_copy &= self.fleet.index_of(self.id).is_some();
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.

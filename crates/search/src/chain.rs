@@ -78,6 +78,7 @@ impl Chain {
             Holder::AsIn(epoch) => self.membership(id, epoch),
         };
         let mut next = Epoch {
+            fixed: Vec::new(),
             number,
             start: change.start,
             season: change.season,

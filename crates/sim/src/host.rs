@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quiet_mesh_core::{
     Block, Boot, Decision, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Record,
-    Role, Run, Slot, StationId, Store, StoreError, Time, Timing, Write, first_write,
+    Run, Slot, StationId, Store, StoreError, Time, Timing, Write, first_write,
 };
 
 use crate::RunAnswer;
@@ -97,10 +97,7 @@ impl<S: Store> Host<S> {
         (keys, salt): (Keys, u64),
         mut store: S,
     ) -> Result<Self, StoreError> {
-        // An id that is retired now stands for the new hardware of a later epoch.
-        if fleet.roles()[usize::from(id)] != Role::Relay {
-            store.put(&first_write(fleet, &store)?)?;
-        }
+        store.put(&first_write(fleet, id, &store)?)?;
         let boot = Boot::First { salt };
         Ok(Host {
             node: Node::boot(fleet.clone(), id, keys.clone(), boot, &store)?,

@@ -57,7 +57,7 @@ impl Folder {
         Client::new(&self.0)
     }
 
-    /// The one file that holds the station's state. A rover makes it when it first starts.
+    /// The one file that holds the station's state. A station makes it when it first starts.
     pub fn store(&self) -> PathBuf {
         self.0.join("state/store.redb")
     }
@@ -84,6 +84,12 @@ impl Folder {
     fn remove_own_files(&self) -> io::Result<()> {
         let mut files = self.taken_keys().into_iter().chain([self.log()]);
         files.try_for_each(|file| remove_if_present(&file))
+    }
+
+    /// Notes that a release has run here whose fixed stations vote. Returns whether this is the first.
+    pub(crate) fn mark_voter(&self) -> bool {
+        let mark = self.identity().join("may-have-voted");
+        matches!(mark.try_exists(), Ok(false)) && replace_file(&mark, &[]).is_ok()
     }
 
     /// Fails, with what to do instead, unless this is a station's folder.

@@ -10,7 +10,7 @@ pub fn roster_of(scenario: &Scenario) -> Result<Roster> {
     let mut roster = Roster::new(class, &scenario.roles(), algorithms).named(names);
     roster.origin = scenario.origin;
     match scenario.fence() {
-        Some(fence) if roster.class.schedule == ScheduleKind::Cells => roster.fenced(fence),
+        Some(fence) if roster.class.schedule == ScheduleKind::Cells => roster.first_fenced(fence),
         _ => Ok(roster),
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Header};
 use quiet_mesh_core::layout::{Handover, Name};
-use quiet_mesh_core::{Field, Fleet, OrderFate, OrderId, Record, Run, StationId, Write};
+use quiet_mesh_core::{Field, Fleet, OrderFate, OrderId, Record, Run, StationId, Write, quorum_of};
 use serde::ser::SerializeTuple;
 use serde::{Serialize, Serializer};
 
@@ -119,14 +119,20 @@ type Head = (Option<Run>, u32, u32, u32, Option<Run>);
 /// Unless the snapshot shows that the rovers of `fleet` vote alone, that epoch's floor stands in for its voters.
 fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) -> impl Serialize {
     let voters = match [epoch, proven_epoch] == [fleet.epoch(); 2] {
-        true => fleet.link().electorate(),
+        true => Electorate {
+            epoch,
+            is_fixed: false,
+            quorum: quorum_of(fleet.rovers()) as u16,
+        },
         false => Electorate {
             epoch: 0,
+            is_fixed: false,
             quorum: u16::MAX,
         },
     };
     (
         run.map(|run| Header {
+            command: None,
             run,
             epoch,
             season,

@@ -8,6 +8,7 @@ use alloc::vec::Vec;
 use core::hash::Hasher;
 use core::ops::Range;
 
+use crate::chain::{Disk, Header};
 use crate::fence::{Index, LinkEstimates};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
@@ -74,19 +75,44 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// The run's one proposal, once the station holds it. A rover then saves it.
     fn proposal(&self) -> Option<&Arc<Proposal>>;
 
-    /// Whether another station may hold a proposal that rests on this rover's word.
+    /// Whether a fixed station has yet to enter as a voter, and still may.
+    fn takes_voters_entry(&self) -> bool {
+        false
+    }
+
+    /// Enters it with the newest snapshot of its replica. It does so under one list of acceptors.
+    fn enter_as_voter(&mut self, _disk: Disk) {}
+
+    /// That of the run's one proposal, once a fixed station holds it whole. The station then saves its
+    /// [replica](Self::replica).
+    fn sealed_header(&self) -> Option<Header> {
+        None
+    }
+
+    /// A fixed station's newest snapshot and its state, sealed. It has any proposal of the run under way.
+    fn replica(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Gives it that of an earlier start or epoch, before its first run. Returns the snapshot's header,
+    /// unless it cannot read the bytes.
+    fn hold_replica(&mut self, _bytes: &[u8]) -> Option<Header> {
+        None
+    }
+
+    /// Whether another station may hold a proposal that rests on this station's word.
     fn may_have_endorsed(&self) -> bool {
         self.progress().voted
     }
 
-    /// The proposal is on the rover's disk.
+    /// The proposal is on the voter's disk.
     fn cast_vote(&mut self);
 
     /// Whether a quorum has voted for [`proposal`](Self::proposal).
     fn is_decided(&self) -> bool;
 
     /// The header of the run that has ended, if a blind relay saw that decided.
-    fn decided_header(&self) -> Option<crate::chain::Header> {
+    fn decided_header(&self) -> Option<Header> {
         None
     }
 

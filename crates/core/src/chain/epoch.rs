@@ -15,11 +15,15 @@ pub struct Epoch {
     pub start: Start,
     /// The season. A snapshot that is in a later one stays there.
     pub season: u32,
-    /// The oldest rovers that can still have the vote. They are the fleet's first, or have been seen to
+    /// The oldest voters that can still have the vote. They are the fleet's first, or have been seen to
     /// commit alone, or have been given the vote by the operator, which begins an era.
     pub floor: Electorate,
     /// By id. A relay and a retired id have none.
     pub rovers: Vec<Option<Membership>>,
+    /// The fence's stations in ascending order, each with the epochs in which it has been a voter. With none,
+    /// the rovers vote.
+    #[serde(skip)]
+    pub fixed: Vec<(StationId, Membership)>,
 }
 
 /// The number and time of an epoch's first run. Times are the radio's, and a run has a whole period,
@@ -34,16 +38,20 @@ pub struct Start {
     pub period_ns: u64,
 }
 
-/// The rovers of one epoch, as voters. Any later epoch can tell which of its own are among them.
+/// The voters of one epoch. Any later epoch can tell which of its own stations are among them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Electorate {
     /// That epoch.
     pub epoch: u32,
+    /// Whether they are fixed stations. If not they are its rovers, as they were on a fence too up to 0.14.0.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_fixed: bool,
     /// How many of them make a quorum.
     pub quorum: u16,
 }
 
-/// The epochs in which one machine has been a rover. It may leave some out, and never has one too many.
+/// The epochs in which one machine has been a rover, or a voter. It may leave some out, and never has one too many.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     /// The first.
@@ -127,7 +135,8 @@ impl Start {
 }
 
 impl Membership {
-    fn includes(&self, epoch: u32) -> bool {
+    /// Whether it has that one.
+    pub fn includes(&self, epoch: u32) -> bool {
         self.since <= epoch && !self.gap.contains(epoch)
     }
 }
@@ -147,18 +156,48 @@ impl Epoch {
             season: 0,
             floor: Electorate {
                 epoch: number,
+                is_fixed: false,
                 quorum: quorum_of(rovers.iter().flatten().count()) as u16,
             },
             rovers,
+            fixed: Vec::new(),
         }
     }
 
-    /// Its own rovers.
+    /// The same on a fence whose stations have these `ids`, and have always had the vote.
+    #[must_use]
+    pub fn fenced(mut self, ids: impl Iterator<Item = StationId>) -> Self {
+        self.fixed = ids.map(|id| (id, Membership::default())).collect();
+        self.fixed.sort_unstable_by_key(|it| it.0);
+        self.floor = self.electorate();
+        self
+    }
+
+    /// Its own voters.
     pub fn electorate(&self) -> Electorate {
         Electorate {
             epoch: self.number,
-            quorum: quorum_of(self.ids().count()) as u16,
+            is_fixed: !self.fixed.is_empty(),
+            quorum: quorum_of(self.voters().count()) as u16,
         }
+    }
+
+    /// Their ids, in ascending order.
+    pub fn voters(&self) -> impl Iterator<Item = StationId> + Clone {
+        let fixed = self.fixed.iter().filter(|it| it.1.includes(self.number));
+        (fixed.map(|it| it.0)).chain(self.ids().take_while(|_| self.fixed.is_empty()))
+    }
+
+    /// Whether station `id` of this epoch is among `voters`.
+    pub fn is_among(&self, voters: Electorate, id: StationId) -> bool {
+        debug_assert!(voters.epoch <= self.number);
+        let membership = match voters.is_fixed {
+            true => {
+                (self.fixed.binary_search_by_key(&id, |it| it.0).ok()).map(|at| &self.fixed[at].1)
+            }
+            false => self.rovers.get(usize::from(id)).and_then(Option::as_ref),
+        };
+        membership.is_some_and(|it| it.includes(voters.epoch))
     }
 
     /// The ids of its rovers.
@@ -168,12 +207,9 @@ impl Epoch {
             .filter_map(|(id, it)| it.as_ref().and(Some(id)))
     }
 
-    /// By how many these distinct rovers of this epoch exceed a quorum of `voters`.
+    /// By how many these distinct stations of this epoch exceed a quorum of `voters`.
     pub fn margin(&self, voters: Electorate, ids: impl Iterator<Item = StationId>) -> isize {
-        debug_assert!(voters.epoch <= self.number);
-        let memberships = ids.filter_map(|id| self.rovers.get(usize::from(id))?.as_ref());
-        let votes = memberships.filter(|it| it.includes(voters.epoch)).count();
-        votes as isize - voters.quorum as isize
+        ids.filter(|&id| self.is_among(voters, id)).count() as isize - voters.quorum as isize
     }
 }
 
@@ -195,14 +231,14 @@ pub fn is_wanted<'a>(
     in_force(held, due_ns).is_none_or(|it| it.number <= epoch.number)
 }
 
-/// The quorum of so many rovers. Any two quorums share more than 5% of them.
-pub fn quorum_of(rovers: usize) -> usize {
-    (rovers + spare_disks_of(rovers)) / 2 + 1
+/// The quorum of so many voters. Any two quorums share more than 5% of them.
+pub fn quorum_of(voters: usize) -> usize {
+    (voters + spare_disks_of(voters)) / 2 + 1
 }
 
-/// A lone rover has no other disk to spare.
-fn spare_disks_of(rovers: usize) -> usize {
-    rovers.div_ceil(20).min(rovers.saturating_sub(1))
+/// A lone voter has no other disk to spare.
+fn spare_disks_of(voters: usize) -> usize {
+    voters.div_ceil(20).min(voters.saturating_sub(1))
 }
 
 #[test]

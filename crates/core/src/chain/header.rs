@@ -1,5 +1,6 @@
 //! Whose entries and votes a proposal needs. The snapshot says, by joint consensus.
 
+use alloc::vec::Vec;
 use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use crate::{Run, StationId};
 
 /// What a snapshot says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Header {
     /// The run that wrote it.
     pub run: Run,
@@ -20,6 +22,9 @@ pub struct Header {
     pub voters: Electorate,
     /// And of these, who take over once it has committed.
     pub joining: Option<Electorate>,
+    /// The [serial](crate::Serial) of the change that takes force once it has committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command: Option<u64>,
 }
 
 /// Names a snapshot in an entry. The greater is the newer.
@@ -32,10 +37,10 @@ pub struct Version {
     pub run: Run,
 }
 
-/// What a rover's entry says to these rules.
-#[derive(Clone, Copy, Debug)]
+/// What an entry says to these rules. It is all that a fixed station enters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entrant {
-    /// The rover.
+    /// The station.
     pub id: StationId,
     /// The newest snapshot that it holds.
     pub snapshot: Option<Version>,
@@ -45,10 +50,19 @@ pub struct Entrant {
     pub disk: Disk,
 }
 
-/// A rover's disk is sound again once it has held a proposal.
+/// The entries under one list of acceptors, each kind in ascending order. A parked rover is among both.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Entrants<'a> {
+    /// None where there is no fence.
+    pub fixed: &'a [Entrant],
+    /// On a fence they count only where the fixed stations cannot know the last commit.
+    pub rovers: &'a [Entrant],
+}
+
+/// A station's disk is sound again once it has held a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Disk {
-    /// It has every proposal that the rover has voted for, as far as the rover can tell.
+    /// It has every proposal that the station has voted for, as far as it can tell.
     Sound,
     /// Its store is gone or old, but it is sure to have voted in none of so many runs before this one.
     /// If those reach the epoch's first run, it has voted in no run from that number on in an earlier epoch.
@@ -57,14 +71,14 @@ pub enum Disk {
     Copied,
 }
 
-/// Whether a rover may enter, endorse or save in `run`. `endorsed` is the last run in which it may have
+/// Whether a station may enter, endorse or save in `run`. `endorsed` is the last run in which it may have
 /// endorsed a proposal. That is ahead of the fleet's only if it has kept a shorter period than theirs.
 pub fn may_enter(run: Run, endorsed: Option<Run>) -> bool {
     endorsed < Some(run)
 }
 
 impl Header {
-    /// Whether these distinct rovers of `epoch` are enough to endorse its proposal, or to commit it.
+    /// Whether these distinct stations of `epoch` are enough to endorse its proposal, or to commit it.
     pub fn is_quorum(&self, epoch: &Epoch, ids: impl Iterator<Item = StationId> + Clone) -> bool {
         let mut all = [self.voters].into_iter().chain(self.joining);
         all.all(|voters| epoch.margin(voters, ids.clone()) >= 0)
@@ -80,34 +94,32 @@ impl Epoch {
         }
     }
 
-    /// The header of the proposal that lays `entrants` on `base` in `run`, if they are enough. They are
-    /// distinct rovers of this epoch, and none has a newer snapshot than `base`.
-    pub fn draft(&self, run: Run, base: Option<&Header>, entrants: &[Entrant]) -> Option<Header> {
+    /// The header of the proposal that builds on `base` in `run`, if the `entrants` are enough. An entry
+    /// that names a newer snapshot counts for nothing.
+    pub fn draft(&self, run: Run, base: Option<&Header>, entrants: Entrants) -> Option<Header> {
         // A store that is later than its identity can have voters whom this epoch cannot count.
         if base.is_some_and(|it| it.run >= run || it.epoch > self.number) {
             return None;
         }
-        let version = base.map(|it| self.version(it));
-        debug_assert!(entrants.iter().all(|it| it.snapshot <= version));
-        let (voters, joining) = self.voters_after(base, entrants);
+        let (own, counted) = (self.electorate(), |of| {
+            self.counted(run, base, entrants, of)
+        });
+        let (mut voters, mut joining) = self.voters_after(base, entrants);
+        // Rovers cannot vote on a fence. A quorum of their entries shows their last commit, and that it is the last.
+        if own.is_fixed && !voters.is_fixed {
+            let rovers = counted((voters, joining));
+            let mut all = [voters].into_iter().chain(joining);
+            all.all(|it| self.margin(it, rovers.iter().copied()) >= 0)
+                .then_some(())?;
+            (voters, joining) = (own, None);
+        }
+        if own.is_fixed && self.has_lost_commit(base, entrants) {
+            return None;
+        }
+        let counted = counted((voters, joining));
 
-        // A rover that is behind may have voted for a newer snapshot, unless it has been idle since this one, or
-        // nobody is left to hold it. An earlier epoch may have had any run, so of its snapshots only the one just
-        // before this epoch's first run shows the former.
-        let adjoins = |it: &Header| it.run + 1 == self.start.run && self.version(it).is_current;
-        let telling = base.filter(|it| it.epoch == self.number || adjoins(it));
-        let is_newest = |idle: u16| telling.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
-        let are_all_here = entrants.len() == self.ids().count();
-        let counts = |it: &&Entrant| match it.disk {
-            Disk::Sound => true,
-            Disk::Behind(idle) => are_all_here || is_newest(idle),
-            Disk::Copied => are_all_here,
-        };
-        let counted = entrants.iter().filter(counts).map(|it| it.id);
-
-        // New rovers may still be in their crates, so the vote moves only if it can then spare as many.
-        let own = self.electorate();
-        let margin = |voters| self.margin(voters, counted.clone());
+        // New stations may still be in their crates, so the vote moves only if it can then spare as many.
+        let margin = |voters| self.margin(voters, counted.iter().copied());
         let has_come = voters != own && margin(own) >= margin(voters);
         let header = Header {
             run,
@@ -115,8 +127,74 @@ impl Epoch {
             season: base.map_or(self.season, |it| it.season.max(self.season)),
             voters,
             joining: joining.or(has_come.then_some(own)),
+            command: base
+                .filter(|it| it.epoch == self.number)
+                .and_then(|it| it.command),
         };
-        header.is_quorum(self, counted).then_some(header)
+        header
+            .is_quorum(self, counted.into_iter())
+            .then_some(header)
+    }
+
+    /// Whether acceptors whose newest snapshot is `base` may take a newer one from a rover. That may name other
+    /// voters, so otherwise a commit could show that the rover is on.
+    pub fn takes_from_rovers(&self, run: Run, base: Option<&Header>, entrants: Entrants) -> bool {
+        let is_behind = |it: &Entrant| it.disk != Disk::Sound;
+        !self.voters_after(base, entrants).0.is_fixed
+            || self.has_lost_commit(base, entrants)
+            || entrants.fixed.iter().any(is_behind) && self.draft(run, base, entrants).is_none()
+    }
+
+    /// Whether a rover has committed a run after `base`. With a quorum of fixed stations that lack it, more
+    /// disks have gone back unnoticed than it can spare.
+    fn has_lost_commit(&self, base: Option<&Header>, entrants: Entrants) -> bool {
+        let version = base.map(|it| self.version(it));
+        (entrants.rovers.iter()).any(|it| it.has_committed && it.snapshot > version)
+    }
+
+    /// The entrants whose word shows that these voters have committed nothing since `base`.
+    fn counted(
+        &self,
+        run: Run,
+        base: Option<&Header>,
+        entrants: Entrants,
+        (voters, joining): (Electorate, Option<Electorate>),
+    ) -> Vec<StationId> {
+        let version = base.map(|it| self.version(it));
+        let [fixed, rovers] = [entrants.fixed, entrants.rovers]
+            .map(|all| all.iter().filter(move |it| it.snapshot <= version));
+        let own = if voters.is_fixed { &fixed } else { &rovers };
+
+        // One that is behind may have voted for a newer snapshot, unless it has been idle since this one. While
+        // rovers voted, an earlier epoch may have had any run, so of its snapshots only the one just before this
+        // epoch's first run shows that.
+        let adjoins = |it: &Header| voters.is_fixed || it.run + 1 == self.start.run;
+        let telling =
+            base.filter(|it| it.epoch == self.number || adjoins(it) && self.version(it).is_current);
+        let is_newest = |idle: u16| telling.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
+        let is_sure = |it: &Entrant| match it.disk {
+            Disk::Sound => true,
+            Disk::Behind(idle) => is_newest(idle),
+            Disk::Copied => false,
+        };
+
+        // Or unless nobody is left to hold one. Any commit that was told is on a rover's disk, and any other
+        // on a fixed station's unless a whole quorum is in doubt.
+        let are_all_rovers_here = rovers.clone().count() == self.ids().count();
+        let (mut are_all_here, mut has_witness) = (true, true);
+        for voters in [voters].into_iter().chain(joining).filter(|it| it.is_fixed) {
+            let all = self.fixed.iter().filter(|it| it.1.includes(voters.epoch));
+            let here = fixed.clone().filter(|it| self.is_among(voters, it.id));
+            are_all_here &= here.clone().count() == all.count();
+            has_witness &= here.filter(|it| !is_sure(it)).count() < voters.quorum.into();
+        }
+        let is_known =
+            are_all_rovers_here || voters.is_fixed && are_all_here && (has_witness || is_newest(0));
+        let counts = |it: &&Entrant| match it.disk {
+            Disk::Copied => is_known && are_all_here,
+            _ => is_known || is_sure(it),
+        };
+        own.clone().filter(counts).map(|it| it.id).collect()
     }
 
     /// The voters of a proposal on `base`, and any who are joining already. One change of the voters must
@@ -124,16 +202,21 @@ impl Epoch {
     pub(crate) fn voters_after(
         &self,
         base: Option<&Header>,
-        entrants: &[Entrant],
+        entrants: Entrants,
     ) -> (Electorate, Option<Electorate>) {
         let version = base.map(|it| self.version(it));
-        let is_committed = (entrants.iter()).any(|it| it.has_committed && it.snapshot == version);
+        let own = match base.is_some_and(|it| it.voters.is_fixed) {
+            true => entrants.fixed,
+            false => entrants.rovers,
+        };
+        let is_committed = (own.iter()).any(|it| it.has_committed && it.snapshot == version);
         let (voters, joining) = match base.map(|it| (it.voters, it.joining)) {
             Some((_, Some(joining))) if is_committed => (joining, None),
             Some(both) => both,
             None => (self.floor, None),
         };
-        match voters.epoch.cmp(&self.floor.epoch) {
+        // Within one epoch the vote has only ever passed from its rovers to its fixed stations.
+        match (voters.epoch, voters.is_fixed).cmp(&(self.floor.epoch, self.floor.is_fixed)) {
             Ordering::Less => (self.floor, None),
             // A floor may ask for more than the usual quorum, but only until that has been met once.
             Ordering::Equal => (voters.min(self.floor), joining),

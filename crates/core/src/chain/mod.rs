@@ -8,7 +8,8 @@
 mod epoch;
 mod header;
 mod operator;
+mod stored;
 
 pub use epoch::{Electorate, Epoch, Gap, Membership, Start, in_force, is_wanted, quorum_of};
-pub use header::{Disk, Entrant, Header, Version, may_enter};
+pub use header::{Disk, Entrant, Entrants, Header, Version, may_enter};
 pub use operator::{Allowance, TooFewLeft};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::{Electorate, Epoch, Membership, Start};
 use crate::fence::timetable::Layout;
-use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, Timing};
+use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, StationId, Timing};
 
 /// All that a station needs of one epoch's roster. The daemon's `Roster` explains the fields.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct Charter {
     pub has_unknown_past: bool,
     /// Each with the number of ids in a row that have it.
     pub stations: Vec<((Role, Membership), usize)>,
+    /// [`Epoch::fixed`]. It follows from the fence and the trailer, and a rover that roams needs none.
+    #[serde(skip)]
+    pub fixed: Vec<(StationId, Membership)>,
 }
 
 impl Charter {
@@ -49,6 +52,7 @@ impl Charter {
             season: self.season,
             floor: self.floor,
             rovers,
+            fixed: self.fixed.clone(),
         }
     }
 

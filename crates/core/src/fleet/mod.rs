@@ -19,12 +19,15 @@ use alloc::vec::Vec;
 
 use self::powers::Powers;
 use crate::algorithms::Needs;
-use crate::chain::{Epoch, quorum_of};
+use crate::chain::Epoch;
 use crate::fence::Index;
 use crate::fence::timetable::{Layout, Timetable};
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, Run, ScheduleKind, StationId, Timing,
 };
+
+/// Until the frames carry their votes, the fixed stations have none.
+pub const FENCE_VOTES: bool = false;
 
 /// Every fence allows for rovers that move at least this fast while they are invited.
 pub const ROVER_SPEED_M_S: f64 = 2.0;
@@ -160,9 +163,13 @@ impl Fleet {
         if let Some(fence) = &fence {
             fingerprint = hash(&(fingerprint, fence.fence()));
         }
+        let mut link = Epoch::first(epoch, &roles, timing.period_ns);
+        if let Some(fence) = fence.as_ref().filter(|_| FENCE_VOTES) {
+            link = link.fenced(fence.fence().stations.iter().map(|it| it.id));
+        }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
-            link: Epoch::first(epoch, &roles, timing.period_ns).into(),
+            link: link.into(),
             class,
             timing,
             roles,
@@ -251,10 +258,19 @@ impl Fleet {
         self.rovers
     }
 
-    /// The votes that decide a run. Any two quorums share more than 5% of the rovers, so
+    /// The votes that decide a run. Any two quorums share more than 5% of the voters, so
     /// that many disks may be lost between two committed runs.
     pub fn quorum(&self) -> usize {
-        quorum_of(self.rovers)
+        self.link.electorate().quorum.into()
+    }
+
+    /// Whether station `id` saves proposals in order to vote: a fixed station on a fence, and otherwise a rover.
+    /// Its vote counts if it [is among](Epoch::is_among) a proposal's voters.
+    pub fn may_vote(&self, id: StationId) -> bool {
+        match self.fence.is_some() && FENCE_VOTES {
+            true => self.index_of(id).is_some(),
+            false => self.is_rover(id),
+        }
     }
 
     /// What the fleet computes.

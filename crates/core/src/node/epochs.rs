@@ -128,6 +128,7 @@ impl Node {
         self.close();
         self.account.succeed(next.clone(), salt)?;
         let measured = self.measured();
+        let replica = self.carrier.as_ref().and_then(|it| it.replica());
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
             let slot = if self.is_over(run) { slots } else { 0 };
@@ -149,7 +150,7 @@ impl Node {
             account: _,
             playing: _,
             proposal_saved: _,
-            is_proposal_early: _,
+            is_save_due: _,
             worked: _,
             unproven: _,
             endorsed: _,
@@ -169,12 +170,12 @@ impl Node {
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
         self.take_measured(measured);
+        self.pass_on_replica(replica.as_deref());
         Ok(())
     }
 
     /// The latest run whose proposal the station has held, heard decided or may have endorsed. No clock can be behind that.
     pub fn heard_run(&self) -> Option<Run> {
-        // A relay can open no proposal.
         let has_heard =
             (self.active()).is_some_and(|it| it.proposal().is_some() || it.is_decided());
         let playing = self.playing.filter(|_| has_heard);
@@ -183,6 +184,7 @@ impl Node {
             .snapshot
             .run()
             .max(newest_snapshot)
+            .max(self.account.voter.newest)
             .max(playing)
             .max(self.endorsed.last)
     }
@@ -232,7 +234,7 @@ impl Node {
             now,
             account,
             proposal_saved,
-            is_proposal_early,
+            is_save_due,
             worked,
             ended_before_boot,
             unpublished,
@@ -261,7 +263,7 @@ impl Node {
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);
-        (*now, *proposal_saved, *is_proposal_early, *worked) = (None, None, false, None);
+        (*now, *proposal_saved, *is_save_due, *worked) = (None, None, false, None);
         Ok(())
     }
 

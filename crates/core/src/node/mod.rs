@@ -6,6 +6,7 @@ pub(crate) mod host;
 mod run;
 pub(crate) mod standby_carrier;
 pub(crate) mod status;
+mod voting;
 pub(crate) mod work;
 
 use alloc::boxed::Box;
@@ -37,7 +38,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Boot {
     /// The station has never run. Only a mark kept with its identity can say so: an empty store
-    /// may be a lost one. A rover's driver saves [`first_write`](crate::first_write) at once.
+    /// may be a lost one. The driver saves [`first_write`](crate::first_write) at once.
     First {
         /// Fresh randomness, so that a copy of the folder sends other frames. A stand-in that must
         /// repeat itself passes 0.
@@ -74,8 +75,9 @@ pub struct Node {
     held_off_until: Option<Time>,
     /// The last run whose proposal has gone to the disk.
     proposal_saved: Option<Run>,
-    /// Whether that was at least the time of a save before the cutoff slot.
-    is_proposal_early: bool,
+    /// Whether that was at least the time of a save before the cutoff slot. A client saves none, and notes here
+    /// whether its disk was failing then, or had yet to save its entry.
+    is_save_due: bool,
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
     unproven: Unproven,
@@ -104,7 +106,7 @@ impl Hash for Node {
         (self.id, self.now, self.in_step, self.is_held_off()).hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.proposal_saved == self.playing).hash(state);
-        (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
+        (self.playing.is_some_and(|run| self.is_disk_late(run))).hash(state);
         self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
         // Between runs only its carrier has a relay's snapshot.
@@ -139,7 +141,7 @@ impl Node {
             playing: None,
             held_off_until: None,
             proposal_saved: None,
-            is_proposal_early: false,
+            is_save_due: false,
             worked: None,
             unproven: Unproven::load(store)?,
             endorsed: Endorsements::load(store)?,
@@ -166,6 +168,7 @@ impl Node {
         recent.read(store)?;
         node.load_carrier(recent);
         node.load_link_estimates(store);
+        node.load_voter(store, has_run)?;
         Ok(node)
     }
 
@@ -184,9 +187,7 @@ impl Node {
 
     /// Has it count toward no quorum until it has caught up, as a copy does. It keeps its orders.
     pub fn leave_quorums(&mut self) {
-        if self.fleet.is_rover(self.id) {
-            self.account.leave_quorums();
-        }
+        self.account.leave_quorums();
     }
 
     /// How many runs there are up to that of the newest snapshot which it has saved.
@@ -447,9 +448,11 @@ impl Node {
         self.carrier.as_deref().filter(|_| self.playing.is_some())
     }
 
-    /// Whether the proposal of `run` is not saved, though by the cutoff slot it has had its time.
-    fn is_vote_overdue(&self, run: Run) -> bool {
-        self.is_proposal_early && self.account.saver.holds_up_vote(run)
+    /// Whether a save of `run` has had its time, and is not done: a voter's proposal by the cutoff slot, or a
+    /// client's entry by the time of the proposal.
+    fn is_disk_late(&self, run: Run) -> bool {
+        let is_client = !self.fleet.may_vote(self.id) && self.proposal_saved == Some(run);
+        self.is_save_due && (is_client || self.account.saver.holds_up_vote(run))
     }
 
     fn publish(&mut self) {

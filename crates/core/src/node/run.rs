@@ -60,50 +60,46 @@ impl Node {
         }
     }
 
-    /// Enters a rover, and saves the run's proposal, as each falls due.
+    /// Enters the station, and saves the run's proposal, as each falls due.
     pub(super) fn take_part(&mut self) {
-        let playing = self.playing.filter(|_| self.fleet.is_rover(self.id));
-        let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
+        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing) else {
             return;
         };
-        let calendar = &self.fleet.link().start;
-        if self.endorsed.has_any_ahead_of(run, calendar) {
-            self.account.leave_quorums();
+        let (calendar, account) = (&self.fleet.link().start, &mut self.account);
+        if self.proposal_saved != Some(run) && self.endorsed.has_any_ahead_of(run, calendar) {
+            account.leave_quorums();
         }
-        if carrier.takes_own_entry()
-            && (self.endorsed).try_open(run, calendar, &mut self.account.saver)
-            && let Some((entry, bundle)) = self.account.enter(run)
-        {
-            carrier.enter(entry, bundle);
+        let (as_voter, as_rover) = (carrier.takes_voters_entry(), carrier.takes_own_entry());
+        if (as_voter || as_rover) && self.endorsed.try_open(run, calendar, &mut account.saver) {
+            if as_voter && !account.saver.holds_up(Record::Endorsed) {
+                carrier.enter_as_voter(account.voter.disk(run));
+            }
+            if as_rover && let Some((entry, bundle)) = account.enter(run) {
+                carrier.enter(entry, bundle);
+            }
         }
-        if let Some(proposal) = carrier
-            .proposal()
-            .filter(|_| self.proposal_saved != playing)
-        {
-            let timing = self.fleet.timing();
-            let asked_ns = match self.now {
-                Some(Time::At { slot, .. }) => timing.ns_at(slot),
-                _ => 0,
-            };
-            self.proposal_saved = playing;
-            self.is_proposal_early =
-                asked_ns + timing.save_ns() <= timing.ns_at(timing.cutoff_slot);
-            self.account.save_proposal(proposal);
-        }
+        self.save_proposal();
     }
 
     /// Freezes the run, settles its proposal, and saves a rover's outcome.
     pub(super) fn close(&mut self) {
         // A commit is told only once it is saved, and this disk would not save it by the deadline.
-        let is_disk_late = self.playing.is_some_and(|run| self.is_vote_overdue(run));
+        let is_disk_late = self.playing.is_some_and(|run| self.is_disk_late(run));
+        if self.fleet.index_of(self.id).is_some() {
+            self.save_proposal();
+        }
         let settled = self.playing.and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };
         let (proposal, is_decided) = (carrier.proposal().cloned(), carrier.is_decided());
         let heard_copy = carrier.has_foreign_own_entry();
-        let endorsed = (proposal.is_none() && carrier.may_have_endorsed()).then_some(run);
+        let has_held = proposal.is_some() || carrier.sealed_header().is_some();
+        let endorsed = (!has_held && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
+        if has_held {
+            (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
+        }
         carrier.end_run();
         self.account.saver.recall(carrier.take_recalls());
         let header = proposal
@@ -123,7 +119,6 @@ impl Node {
             .unzip();
         let decision = decision.flatten();
         if let Some(snapshot) = &snapshot {
-            (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
             carrier.hold_snapshot(snapshot.clone());
             self.account.take_snapshot(snapshot.clone());
         }

@@ -11,6 +11,7 @@ use super::orders::{Letter, Note};
 use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
+use crate::chain::Entrant;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
@@ -37,6 +38,8 @@ pub(crate) struct Proposal {
 pub(crate) struct Papers<'a> {
     /// One for each rover that was heard, in ascending order of rover.
     pub entries: &'a [(StationId, Entry)],
+    /// The fixed stations' own, in ascending order of their true ids.
+    pub fixed: &'a [Entrant],
     /// The newest snapshot that the drafter holds. An entry that names a newer one is left out.
     pub base: &'a Snapshot,
     /// The bundles that have arrived.
@@ -76,7 +79,9 @@ impl Proposal {
             // A row holds the count of a run in 32 bits.
             return Err(WhyNot::TooLong);
         }
-        let (head, entries) = papers.base.next_head(fleet, run, papers.entries)?;
+        let (head, entries) = papers
+            .base
+            .next_head(fleet, run, papers.entries, papers.fixed)?;
         Ok(Proposal::lay(fleet, head, &entries, papers, claims))
     }
 

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use super::{Caveat, Entry, Head, Snapshot, WhyNot, count};
-use crate::chain::{Disk, Electorate, Entrant};
+use crate::chain::{Disk, Electorate, Entrant, Entrants};
 use crate::{Fleet, Run, StationId};
 
 /// The most rovers that a report names.
@@ -12,14 +12,16 @@ const MOST_AWAITED: usize = 16;
 type Entries = Vec<(StationId, Entry)>;
 
 impl Snapshot {
-    /// Those of the entries that the proposal of `run` can lay on this snapshot, if they are enough.
+    /// Those of the entries that the proposal of `run` can lay on this snapshot, if they and those of
+    /// any `fixed` stations are enough.
     pub fn admit(
         &self,
         fleet: &Fleet,
         run: Run,
         entries: &[(StationId, Entry)],
+        fixed: &[Entrant],
     ) -> Result<Entries, WhyNot> {
-        self.next_head(fleet, run, entries).map(|it| it.1)
+        self.next_head(fleet, run, entries, fixed).map(|it| it.1)
     }
 
     /// The same, after that proposal's head.
@@ -28,14 +30,17 @@ impl Snapshot {
         fleet: &Fleet,
         run: Run,
         entries: &[(StationId, Entry)],
+        fixed: &[Entrant],
     ) -> Result<(Head, Entries), WhyNot> {
-        let version = self.version(fleet);
-        let rovers = entries.iter().copied().filter(|it| fleet.is_rover(it.0));
-        let laid = Vec::from_iter(rovers.clone().filter(|it| it.1.snapshot <= version));
-        let entrants = Vec::from_iter(laid.iter().copied().map(entrant));
-        let Some(header) = fleet.link().draft(run, self.header(), &entrants) else {
-            return Err(self.why_not(fleet, run, rovers.map(entrant).collect()));
+        let rovers = &entrants(fleet, entries);
+        let Some(header) = (fleet.link()).draft(run, self.header(), Entrants { fixed, rovers })
+        else {
+            return Err(self.why_not(fleet, run, Entrants { fixed, rovers }));
         };
+        // A voter with a newer snapshot may have voted for it. A client has only heard one that is now passed over.
+        let is_laid = |it: &Entry| header.voters.is_fixed || it.snapshot <= self.version(fleet);
+        let mut laid = entries.to_vec();
+        laid.retain(|it| fleet.is_rover(it.0) && is_laid(&it.1));
         let head = Head {
             header: Some(header),
             season_from: (header.season > self.season())
@@ -45,13 +50,37 @@ impl Snapshot {
         Ok((head, laid))
     }
 
-    fn why_not(&self, fleet: &Fleet, run: Run, mut heard: Vec<Entrant>) -> WhyNot {
-        let (version, quorum) = (self.version(fleet), self.least_quorum(fleet));
+    /// [`Epoch::takes_from_rovers`](crate::chain::Epoch::takes_from_rovers).
+    #[allow(dead_code)]
+    pub fn takes_from_rovers(
+        &self,
+        fleet: &Fleet,
+        run: Run,
+        entries: &[(StationId, Entry)],
+        fixed: &[Entrant],
+    ) -> bool {
+        let rovers = &entrants(fleet, entries);
+        (fleet.link()).takes_from_rovers(run, self.header(), Entrants { fixed, rovers })
+    }
+
+    fn why_not(&self, fleet: &Fleet, run: Run, all: Entrants) -> WhyNot {
+        let (link, version) = (fleet.link(), self.version(fleet));
+        let is_fenced = !link.fixed.is_empty();
+        let (heard, quorum) = (
+            if is_fenced { all.fixed } else { all.rovers },
+            self.least_quorum(fleet),
+        );
         if count(self.run()) > run || heard.len() < quorum {
             return WhyNot::NoQuorum;
         }
+        if is_fenced
+            && all.rovers.iter().any(|it| it.snapshot > version)
+            && link.takes_from_rovers(run, self.header(), all)
+        {
+            return WhyNot::NeedsSnapshot;
+        }
         let is_missing = |id: &StationId| heard.binary_search_by_key(id, |it| it.id).is_err();
-        let awaited = Vec::from_iter(fleet.link().ids().filter(is_missing).take(MOST_AWAITED));
+        let awaited = Vec::from_iter(link.voters().filter(is_missing).take(MOST_AWAITED));
         if let Some(newer) = heard
             .iter()
             .filter_map(|it| it.snapshot)
@@ -72,16 +101,23 @@ impl Snapshot {
                 false => WhyNot::Awaits(awaited),
             };
         }
-        heard.iter_mut().for_each(|it| it.disk = Disk::Sound);
-        match fleet.link().draft(run, self.header(), &heard) {
+        let sound = |&it: &Entrant| Entrant {
+            disk: Disk::Sound,
+            ..it
+        };
+        let [fixed, rovers] =
+            &[all.fixed, all.rovers].map(|it| Vec::from_iter(it.iter().map(sound)));
+        match link.draft(run, self.header(), Entrants { fixed, rovers }) {
             Some(_) => WhyNot::Awaits(awaited),
             None => WhyNot::NoQuorum,
         }
     }
 
-    /// No fewer rovers can add to this snapshot. Those that an epoch has added need not have come yet.
+    /// No fewer voters can add to this snapshot. Those that an epoch has added need not have come yet.
     pub fn least_quorum(&self, fleet: &Fleet) -> usize {
-        let (voters, joining) = fleet.link().voters_after(self.header(), &[]);
+        let (voters, joining) = fleet
+            .link()
+            .voters_after(self.header(), Entrants::default());
         voters
             .quorum
             .min(joining.unwrap_or(voters).quorum)
@@ -91,15 +127,23 @@ impl Snapshot {
 
     /// The fewest rovers with which the next run could commit, if those of `entries` are among them.
     pub fn rovers_needed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> usize {
-        let entrants = Vec::from_iter(entries.iter().copied().map(entrant));
+        let rovers = &entrants(fleet, entries);
         let needed =
             |voters: Electorate| match fleet.link().margin(voters, entries.iter().map(|it| it.0)) {
+                _ if voters.is_fixed => 0,
                 margin @ ..0 => entries.len() + margin.unsigned_abs(),
                 _ => voters.quorum.into(),
             };
-        let (voters, joining) = fleet.link().voters_after(self.header(), &entrants);
+        let (voters, joining) = fleet
+            .link()
+            .voters_after(self.header(), Entrants { fixed: &[], rovers });
         needed(voters).max(joining.map_or(0, needed))
     }
+}
+
+fn entrants(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
+    let rovers = entries.iter().copied().filter(|it| fleet.is_rover(it.0));
+    rovers.map(entrant).collect()
 }
 
 fn entrant((id, entry): (StationId, Entry)) -> Entrant {

@@ -10,6 +10,7 @@ use super::sealed::{Enclosures, SealedEntry, SealedProposal, SealedState, mark_o
 use super::{Bundle, Caveat, Entry, Papers, Proposal, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
 use crate::basics::set::StationSet;
+use crate::chain::Entrant;
 use crate::{Fleet, Run, StationId};
 
 /// Claims may lengthen a proposal by its room divided by this, since that gets through a whole fence.
@@ -162,6 +163,7 @@ impl Replica {
     pub fn draft(
         &self,
         run: Run,
+        fixed: &[Entrant],
         rows: &[(StationId, &[u8])],
         bundles: &[(StationId, &[u8])],
         relays_down: &[StationId],
@@ -176,6 +178,7 @@ impl Replica {
         }
         let papers = Papers {
             entries: &entries,
+            fixed,
             base: &base.snapshot,
             bundles: &[],
             relays_down,
@@ -183,7 +186,7 @@ impl Replica {
         let lay = |claims| Proposal::draft_granting(&self.sealed, run, papers, claims);
         let (proposal, laid) = (
             lay(usize::MAX)?,
-            base.snapshot.admit(&self.sealed, run, &entries)?,
+            base.snapshot.admit(&self.sealed, run, &entries, fixed)?,
         );
 
         let bundle = |alias| {
@@ -221,7 +224,11 @@ impl Replica {
         if let Some(latest) = &self.latest {
             let mut holders = entries.to_vec();
             holders.retain(|it| it.1.snapshot == latest.snapshot.version(&self.fleet));
-            if latest.snapshot.admit(&self.sealed, run, &holders).is_ok() {
+            if latest
+                .snapshot
+                .admit(&self.sealed, run, &holders, &[])
+                .is_ok()
+            {
                 return (latest, &SealedState::Missing);
             }
             // Every voter has lost a committed run.

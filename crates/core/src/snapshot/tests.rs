@@ -21,6 +21,7 @@ fn fleet(names: &[&str]) -> Arc<Fleet> {
 
 fn papers<'a>(base: &'a Snapshot, entries: &'a [(StationId, Entry)]) -> Papers<'a> {
     Papers {
+        fixed: &[],
         entries,
         base,
         bundles: &[],
@@ -31,6 +32,7 @@ fn papers<'a>(base: &'a Snapshot, entries: &'a [(StationId, Entry)]) -> Papers<'
 fn header(fleet: &Fleet, epoch: u32, run: Run) -> Option<Header> {
     let (season, voters, joining) = (0, fleet.link().floor, None);
     Some(Header {
+        command: None,
         run,
         epoch,
         season,
@@ -234,7 +236,7 @@ fn too_few_entries_are_no_quorum_whatever_snapshots_they_name() {
             },
         )
     }));
-    assert_eq!(base.admit(&fleet, 5, &entries), Err(WhyNot::NoQuorum));
+    assert_eq!(base.admit(&fleet, 5, &entries, &[]), Err(WhyNot::NoQuorum));
 }
 
 #[test]

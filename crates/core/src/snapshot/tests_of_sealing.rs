@@ -115,9 +115,10 @@ impl Table {
             .extend(rows.iter().chain(&bundles).map(|it| it.1.to_vec()));
         let bytes = self
             .replica
-            .draft(self.run, &rows, &bundles, &[], self.most)?;
+            .draft(self.run, &[], &rows, &bundles, &[], self.most)?;
         self.seen.push(bytes.clone());
         let papers = Papers {
+            fixed: &[],
             entries: &Vec::from_iter(own.iter().map(|(id, it)| (*id, it.0))),
             base: &self.snapshot,
             bundles: &Vec::from_iter(own.iter().filter_map(|(id, it)| Some((*id, it.1.clone()?)))),
@@ -513,8 +514,14 @@ fn a_proposal_has_no_orders_of_a_copy_whose_entry_was_not_kept() {
     let rows = sealed.each_ref().map(|(alias, it)| (*alias, &it.0[..]));
     let letters = [0, 1].map(|more| {
         let (alias, (_, bundle)) = seal(0, more);
-        let bytes =
-            (table.replica).draft(0, &rows, &[(alias, &bundle.unwrap().1)], &[], table.most);
+        let bytes = (table.replica).draft(
+            0,
+            &[],
+            &rows,
+            &[(alias, &bundle.unwrap().1)],
+            &[],
+            table.most,
+        );
         table
             .row_cipher
             .open_proposal(&bytes.unwrap(), &table.snapshot)
@@ -573,7 +580,7 @@ fn known_issue_a_row_that_a_relay_has_garbled_does_not_open() {
         read.to_bytes(&fleet, &fleet, 0)
     });
     let bytes = (table.replica)
-        .draft(0, &[(0, &a), (1, &b)], &[], &[], table.most)
+        .draft(0, &[], &[(0, &a), (1, &b)], &[], &[], table.most)
         .unwrap();
     assert!(
         table

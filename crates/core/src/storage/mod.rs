@@ -9,3 +9,4 @@ pub(crate) mod saver;
 pub(crate) mod snapshot_record;
 pub(crate) mod store;
 pub(crate) mod unproven;
+pub(crate) mod voter;

@@ -86,6 +86,7 @@ pub(crate) struct After {
     pub answers: Answers,
     pub ended: Ended,
     pub recalled: Vec<(Run, PackedDecision)>,
+    may_vote: bool,
 }
 
 pub(crate) struct Saved {
@@ -117,6 +118,7 @@ impl Save {
             answers: Vec::new(),
             ended: Ended::default(),
             recalled: Vec::new(),
+            may_vote: true,
         };
         let (cargo, mut edit) = (self.cargo, Edit::of(store));
         // Others can pass on what a failing store does not give.
@@ -158,6 +160,12 @@ impl Prepared {
     /// What to [put](Store::put), unless the store could not be read.
     pub fn write(&self) -> Result<&Write, &StoreError> {
         self.write.as_ref()
+    }
+
+    /// Says that the copy of the log beside the identity has missed it. A fixed station then casts no vote.
+    pub fn miss_second_copy(&mut self) {
+        let has_replica = |it: &Write| it.iter().any(|it| it.0 == Record::Replica);
+        self.after.may_vote = !self.write.as_ref().is_ok_and(has_replica);
     }
 
     /// The outcomes in it.
@@ -305,6 +313,11 @@ impl Saver {
         self.cargoes().any(|it| it.vote == Some(run))
     }
 
+    /// Whether a change of `record` still waits for the disk.
+    pub fn holds_up(&self, record: Record) -> bool {
+        self.cargoes().any(|it| it.records.contains_key(&record))
+    }
+
     pub fn vote_after(&mut self, run: Run) {
         self.waiting.vote = Some(run);
     }
@@ -397,8 +410,10 @@ impl Saver {
             answers,
             mut ended,
             recalled,
+            may_vote,
         }) = after
         {
+            cargo.vote.take_if(|_| !may_vote);
             (self.keeper, self.head) = (keeper, head);
             let taken_back_from = self.taken_back_from().unwrap_or(Run::MAX);
             ended.outcomes.retain(|it| it.run < taken_back_from);

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::snapshot::{Proposal, Snapshot};
 use crate::storage::store::{encode, load};
-use crate::{Field, Fleet, Record, Store, StoreError, Write};
+use crate::storage::voter::first_replica;
+use crate::{Field, Fleet, Record, Role, StationId, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Kept {
@@ -30,18 +31,20 @@ pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 3] {
     ]
 }
 
-/// What a rover saves as it first starts, so that a store with no snapshot is known to be a lost one.
-/// It is nothing if the store has a snapshot.
-pub fn first_write(fleet: &Fleet, store: &dyn Store) -> Result<Write, StoreError> {
+/// What station `id` saves as it first starts, so that a store with no snapshot is known to be a lost one.
+/// It leaves out what the store has.
+pub fn first_write(fleet: &Fleet, id: StationId, store: &dyn Store) -> Result<Write, StoreError> {
     let empty = || {
         encode(
             Record::Snapshot,
             &(fleet.fields(), Kept::Snapshot(Snapshot::new(fleet))),
         )
     };
-    Ok(Vec::from_iter(
-        store.get(Record::Snapshot)?.is_none().then(empty),
-    ))
+    // An id that is retired now stands for the new hardware of a later epoch.
+    let has_rows = fleet.roles().get(usize::from(id)) != Some(&Role::Relay);
+    let mut write = first_replica(store)?;
+    write.extend((has_rows && store.get(Record::Snapshot)?.is_none()).then(empty));
+    Ok(write)
 }
 
 /// What [`Record::Snapshot`] holds, after the fields that it had.

@@ -43,7 +43,9 @@ pub enum Record {
     Handovers,
     /// What a fixed station has measured.
     LinkEstimates,
-    /// The runs in which the rover may have endorsed a proposal that it never held.
+    /// A fixed station's sealed snapshot, or since when it has lacked one.
+    Replica,
+    /// The runs in which the station may have endorsed a proposal that it never held.
     Endorsed,
     /// The numbers that no run had.
     Skips,
@@ -71,6 +73,7 @@ impl Record {
             Record::LinkEstimates => (40, 0),
             Record::Skips => (41, 0),
             Record::Asks => (42, 0),
+            Record::Replica => (43, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
@@ -104,6 +107,7 @@ impl Record {
             Endorsed,
             Skips,
             Asks,
+            Replica,
             Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)
@@ -114,7 +118,11 @@ impl Record {
     pub fn is_log(self) -> bool {
         matches!(
             self,
-            Record::Log | Record::OrderLog | Record::Input(_) | Record::Session(_)
+            Record::Log
+                | Record::OrderLog
+                | Record::Input(_)
+                | Record::Session(_)
+                | Record::Replica
         )
     }
 

@@ -167,5 +167,6 @@ fn charter(fleet: &Fleet, roles: &[Role]) -> Charter {
         kept_fields: Vec::new(),
         has_unknown_past: false,
         stations: Vec::from_iter(roles.iter().map(|&it| ((it, Membership::default()), 1))),
+        fixed: Vec::new(),
     }
 }

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::Run;
-use quiet_mesh_core::chain::{Disk, Entrant, Epoch, Header, in_force, is_wanted, may_enter};
+use quiet_mesh_core::chain::{
+    Disk, Entrant, Entrants, Epoch, Header, in_force, is_wanted, may_enter,
+};
 
 use crate::story::{Broken::*, Set, Story, members, set_of, subsets};
 
@@ -240,7 +242,10 @@ impl Fleet {
             let mut header = epoch.draft(
                 self.run_at(index, self.now)?,
                 base.as_ref().map(|it| &it.0),
-                &entries,
+                Entrants {
+                    fixed: &[],
+                    rovers: &entries,
+                },
             )?;
             let own = epoch.electorate();
             let has_quorum = epoch.margin(own, story.ids(entrants)) >= 0;

@@ -18,6 +18,7 @@ impl Story {
         };
         let quorum = quorum_of(self.rosters[0].count_ones() as usize) as u16;
         Epoch {
+            fixed: Vec::new(),
             number: 0,
             start: Start {
                 run: 0,
@@ -25,7 +26,11 @@ impl Story {
                 period_ns: self.period(0),
             },
             season: 0,
-            floor: Electorate { epoch: 0, quorum },
+            floor: Electorate {
+                epoch: 0,
+                is_fixed: false,
+                quorum,
+            },
             rovers: (0..IDS as u16).map(membership).collect(),
         }
     }

@@ -36,7 +36,8 @@ use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
 use quiet_mesh_core::change::Standing;
 use quiet_mesh_core::{
-    Boot, Catalog, ClockStep, Node, Run, StoreError, Time, erase_stack, erasing_stack, first_write,
+    Boot, Catalog, ClockStep, Node, Run, StoreError, Time, erase_stack, erasing_stack,
+    first_replica, first_write,
 };
 use quiet_mesh_radio::Driver;
 
@@ -123,10 +124,17 @@ impl Daemon {
         let is_new =
             identity.card.roster.joined.contains_key(&identity.id()) && !identity.is_entered();
         let has_lost_store = is_rover && is_restart && !is_new && !folder.store().exists();
-        let save_error = is_rover.then(|| store.prepare().err()).flatten();
-        if is_rover && !is_restart {
+        let save_error = store.prepare().err();
+        if !is_restart {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.
-            drop(first_write(&identity.fleet, &store).and_then(|it| store.save(&it)));
+            drop(
+                first_write(&identity.fleet, identity.id(), &store).and_then(|it| store.save(&it)),
+            );
+        }
+        // Up to 0.14.0 no fixed station voted, so one that has saved no vote has lost none.
+        let blank = (folder.mark_voter() && is_restart).then(|| first_replica(&store));
+        if blank.is_some_and(|it| it.is_ok_and(|it| !it.is_empty() && store.save(&it).is_ok())) {
+            node.vouch_for_no_vote();
         }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();

@@ -62,7 +62,7 @@ pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Bindin
             shared.update(|state| state.saved(error.map(|it| it.to_string())));
             continue;
         };
-        let prepared = save.prepare(&shared.store);
+        let mut prepared = save.prepare(&shared.store);
         let runs = prepared.outcomes().iter().map(|it| it.run);
         let notes = Notes {
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
@@ -87,6 +87,9 @@ pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Bindin
                 Some(error.to_string())
             }
         };
+        if shared.store.log_error().is_some() {
+            prepared.miss_second_copy();
+        }
         let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
         shared.update(|state| {
             let salt = state.node.salt();

@@ -77,7 +77,7 @@ pub struct Roster {
     /// The epochs for which a rover was shut out, if an earlier release let it in again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) gaps: BTreeMap<StationId, Gap>,
-    /// The oldest rovers that can still have the vote.
+    /// The oldest voters that can still have the vote.
     pub floor: Electorate,
     /// Whether an epoch that is on no record may have begun, so that a store may have other fields.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -163,6 +163,13 @@ impl Roster {
         Ok(self)
     }
 
+    /// The same for a new fleet, whose fixed stations have the vote from the start.
+    pub fn first_fenced(self, fence: Fence) -> Result<Self> {
+        let mut roster = self.fenced(fence)?;
+        roster.floor = roster.link().electorate();
+        Ok(roster)
+    }
+
     /// The one station that has this name or id. `name:` or `id:` before it says which.
     pub fn find(&self, station: &str) -> Result<StationId> {
         let stations = self.ids().map(|id| (id, self.name(id)));
@@ -237,6 +244,15 @@ impl Roster {
             since: self.joined_in(id),
             gap: self.gaps.get(&id).copied().unwrap_or_default(),
         }
+    }
+
+    pub(super) fn fixed_voters(&self) -> Vec<(StationId, Membership)> {
+        let stations = self
+            .fence
+            .iter()
+            .flat_map(|it| &it.stations)
+            .filter(|_| quiet_mesh_core::FENCE_VOTES);
+        stations.map(|it| (it.id, self.membership(it.id))).collect()
     }
 
     /// The number and time of its first run.

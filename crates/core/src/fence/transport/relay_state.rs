@@ -170,7 +170,7 @@ impl Drafter for RelayState {
         let preface = postcard::to_allocvec(&preface).expect("plain data");
         let bundles = Vec::from_iter(self.bundles.iter().map(|(alias, bytes)| (*alias, &**bytes)));
         let most = load.longest_proposal();
-        let (stall, awaited) = match self.replica.draft(run, &rows, &bundles, &down, most) {
+        let (stall, awaited) = match self.replica.draft(run, &[], &rows, &bundles, &down, most) {
             Ok(proposal) => return Text::Proposal([preface, proposal].concat()),
             Err(why) => why.into_stall(),
         };

@@ -93,7 +93,7 @@ impl Round {
     /// Why the table makes no proposal on `snapshot`, unless the station has one or only lacks a snapshot.
     pub fn why_not(&self, snapshot: &Snapshot) -> Option<WhyNot> {
         let entries = Vec::from_iter(self.table.entries());
-        let why_not = snapshot.admit(&self.fleet, self.run, &entries).err();
+        let why_not = snapshot.admit(&self.fleet, self.run, &entries, &[]).err();
         // After a restart, the snapshot may be this run's proposal.
         let has_proposal = self.draft.is_some() || snapshot.run() == Some(self.run);
         why_not.filter(|it| !has_proposal && *it != WhyNot::NeedsSnapshot)
@@ -130,6 +130,7 @@ impl Round {
         bundles: &[(StationId, Bundle)],
     ) -> Option<Draft> {
         let papers = Papers {
+            fixed: &[],
             entries,
             base,
             bundles,

@@ -1,0 +1,74 @@
+//! What a station saves before it votes, and how a fixed station gets that back.
+
+use super::Node;
+use crate::chain::Disk;
+use crate::storage::voter::Voter;
+use crate::{Run, Store, StoreError, Time};
+
+impl Node {
+    /// What a fixed station's next entry will say of its disk. It is sound again once it has saved a proposal.
+    pub fn voters_disk(&self) -> Option<Disk> {
+        let next_run = self.now.map_or(0, Time::next_run);
+        (self.fleet.index_of(self.id)).map(|_| self.account.voter.disk(next_run))
+    }
+
+    /// Says that a store which had no [`first_replica`](crate::first_replica) at this start has lost none.
+    pub fn vouch_for_no_vote(&mut self) {
+        self.account.voter.note_blank(&mut self.account.saver);
+    }
+
+    /// Saves the proposal of the run under way, once, if the station votes and holds that.
+    pub(super) fn save_proposal(&mut self) {
+        let playing = self.playing.filter(|_| self.proposal_saved != self.playing);
+        let Some((carrier, run)) = self.carrier.as_deref().zip(playing) else {
+            return;
+        };
+        let (timing, account) = (self.fleet.timing(), &mut self.account);
+        let asked_ns = match self.now {
+            Some(Time::At { run: now, slot }) if now == run => timing.ns_at(slot),
+            _ => timing.ns_at(timing.cutoff_slot),
+        };
+        self.is_save_due = asked_ns + timing.save_ns() <= timing.ns_at(timing.cutoff_slot);
+        match (
+            carrier.sealed_header().and_then(|_| carrier.replica()),
+            carrier.proposal(),
+        ) {
+            (Some(replica), _) => account.save_replica(run, replica),
+            (None, Some(proposal)) if self.fleet.may_vote(self.id) => {
+                account.save_proposal(proposal)
+            }
+            (None, Some(_)) => {
+                self.is_save_due = account.is_logging(run) || account.saver.has_failed()
+            }
+            (None, None) => return,
+        }
+        self.proposal_saved = playing;
+    }
+
+    pub(super) fn load_voter(
+        &mut self,
+        store: &dyn Store,
+        has_run: bool,
+    ) -> Result<(), StoreError> {
+        let (until, carrier) = (self.first_run_unplayed(), self.carrier.as_mut());
+        self.account.voter = Voter::load(store, (has_run, until), |it| carrier?.hold_replica(it))?;
+        if self.fleet.index_of(self.id).is_some() {
+            self.account.voter.note_loss(&mut self.account.saver);
+        }
+        Ok(())
+    }
+
+    /// Gives a new carrier the `replica` of the last.
+    pub(super) fn pass_on_replica(&mut self, replica: Option<&[u8]>) {
+        if let Some(bytes) = replica {
+            let header = self.carrier.as_mut().and_then(|it| it.hold_replica(bytes));
+            let until = self.first_run_unplayed();
+            self.account.voter.note_held(header, until);
+        }
+    }
+
+    /// Keys move on with each run, and outlive the store.
+    fn first_run_unplayed(&self) -> Run {
+        self.keys.run() - self.keys.run() % self.fleet.rest() + 1
+    }
+}

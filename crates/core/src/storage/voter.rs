@@ -1,0 +1,102 @@
+//! What a fixed station saves before it votes, and what it knows of its disk.
+//!
+//! [`Record::Replica`] is part of the log, and no vote is cast until both copies of that have it. So
+//! whichever copy a start takes has the station's last vote, and only one that finds neither is behind.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{Disk, Header};
+use crate::storage::saver::Saver;
+use crate::storage::store::{encode, load};
+use crate::{Fleet, Record, Run, Store, StoreError, Write};
+
+/// [`Record::Replica`].
+#[derive(Serialize, Deserialize)]
+enum Kept {
+    /// The station has never voted.
+    Blank,
+    /// It has lost what it voted for, which was in runs before this one.
+    Behind(Run),
+    /// The sealed bytes, and zeros.
+    Held(Vec<u8>, Vec<u8>),
+}
+
+#[derive(Clone, Default, Hash)]
+pub(crate) struct Voter {
+    /// As in [`Kept::Behind`].
+    behind: Option<Run>,
+    /// Its original may be voting.
+    pub is_copy: bool,
+    /// The run of the newest snapshot that it has saved.
+    pub newest: Option<Run>,
+}
+
+/// What a station saves once, before it could first vote, so that a store without it is known to be a lost one.
+pub fn first_replica(store: &dyn Store) -> Result<Write, StoreError> {
+    let blank = || encode(Record::Replica, &Kept::Blank);
+    Ok(Vec::from_iter(
+        store.get(Record::Replica)?.is_none().then(blank),
+    ))
+}
+
+impl Voter {
+    /// Has the carrier `hold` what the store has. If that is lost, the station has voted in no run from `until` on.
+    pub fn load(
+        store: &dyn Store,
+        (has_run, until): (bool, Run),
+        hold: impl FnOnce(&[u8]) -> Option<Header>,
+    ) -> Result<Self, StoreError> {
+        let mut voter = Voter::default();
+        match load(store, Record::Replica)? {
+            None => voter.behind = has_run.then_some(until),
+            Some(Kept::Blank) => {}
+            Some(Kept::Behind(earlier)) => voter.behind = Some(earlier),
+            Some(Kept::Held(bytes, _)) => voter.note_held(hold(&bytes), until),
+        }
+        Ok(voter)
+    }
+
+    /// Takes the `header` that a new carrier has read from the replica. With none, that is as good as lost.
+    pub fn note_held(&mut self, header: Option<Header>, until: Run) {
+        match header {
+            Some(header) => self.newest = self.newest.max(Some(header.run)),
+            None => self.behind = self.behind.or(Some(until)),
+        }
+    }
+
+    /// Has later starts know since when it is behind, though their keys have moved on.
+    pub fn note_loss(&self, saver: &mut Saver) {
+        if let Some(until) = self.behind.filter(|_| self.newest.is_none()) {
+            saver.save_record_later(encode(Record::Replica, &Kept::Behind(until)));
+        }
+    }
+
+    pub fn note_blank(&mut self, saver: &mut Saver) {
+        self.behind = None;
+        saver.save_record_later(encode(Record::Replica, &Kept::Blank));
+    }
+
+    /// What its entry in `run` says.
+    pub fn disk(&self, run: Run) -> Disk {
+        let idle = |until| run.saturating_sub(until).try_into().unwrap_or(u16::MAX);
+        match self.behind {
+            _ if self.is_copy => Disk::Copied,
+            Some(until) => Disk::Behind(idle(until)),
+            None => Disk::Sound,
+        }
+    }
+
+    /// Saves a `replica` that has the proposal of `run`. The vote follows the sync, whose time must not show the rovers.
+    pub fn save(&mut self, fleet: &Fleet, run: Run, replica: Vec<u8>, saver: &mut Saver) {
+        let longest = fleet
+            .timetable()
+            .map_or(0, |it| it.load().longest_proposal());
+        let room = longest + fleet.class().sealed_lengths().state;
+        let zeros = vec![0; replica.len().next_multiple_of(room) - replica.len()];
+        saver.save_record(encode(Record::Replica, &Kept::Held(replica, zeros)));
+        saver.vote_after(run);
+        (self.behind, self.is_copy, self.newest) = (None, false, Some(run));
+    }
+}
