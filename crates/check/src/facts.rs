@@ -16,6 +16,12 @@ pub(crate) const TALLY: &str = "tally";
 
 pub(crate) const CENSUS: &str = "census";
 
+/// The end of a fault that has not ended.
+const NEVER: ClockReading = ClockReading {
+    run: i64::MAX,
+    slot: u64::MAX,
+};
+
 /// A committed run's member set and result, as the first station told them.
 pub(crate) struct Decision {
     pub told_by: StationId,
@@ -102,8 +108,8 @@ pub(crate) struct StationFacts {
     pub had_bad_disk: bool,
     /// How many of its faults have begun and not ended.
     pub open_faults: usize,
-    /// The first and last run of each stretch in which some fault had begun and not ended.
-    outages: Vec<RangeInclusive<i64>>,
+    /// Each stretch in which some fault had begun and not ended.
+    outages: Vec<RangeInclusive<ClockReading>>,
     /// The run in which each pause began that has not ended.
     paused_in: Vec<i64>,
     /// The runs that it did not tell at their deadlines, and whether it did by the next.
@@ -137,8 +143,9 @@ impl StationFacts {
 
     /// Whether it had no fault in or after any of these runs.
     pub fn was_sound(&self, runs: RangeInclusive<i64>) -> bool {
-        let overlaps =
-            |it: &RangeInclusive<i64>| it.start() <= runs.end() && runs.start() <= it.end();
+        let overlaps = |it: &RangeInclusive<ClockReading>| {
+            it.start().run <= *runs.end() && *runs.start() <= it.end().run
+        };
         !self.outages.iter().any(overlaps)
     }
 
@@ -165,16 +172,12 @@ impl StationFacts {
             }
             _ => {}
         }
-        let open = self.outages.pop_if(|it| *it.end() == i64::MAX);
-        let since = open.map_or(at.run, |it| at.run.min(*it.start()));
+        let open = self.outages.pop_if(|it| *it.end() == NEVER);
+        let since = open.map_or(at, |it| at.min(*it.start()));
         self.troubles.insert(at.run);
         self.had_bad_disk |= kind == RecordedFault::Disk;
         self.open_faults = (self.open_faults).saturating_add_signed(healed.map_or(1, |_| -1));
-        let until = if self.open_faults == 0 {
-            at.run
-        } else {
-            i64::MAX
-        };
+        let until = if self.open_faults == 0 { at } else { NEVER };
         self.outages.push(since..=until);
         if loses_disk || slept_long || kind == RecordedFault::Crash {
             self.restarts.insert(at.run);
@@ -207,6 +210,8 @@ pub(crate) struct Facts {
     pub epochs: BTreeMap<Run, Arc<RecordedEpoch>>,
     /// Every rover that the summary or the record names, in any epoch.
     pub stations: BTreeMap<StationId, StationFacts>,
+    /// The faults of the other stations.
+    pub others: BTreeMap<StationId, StationFacts>,
     pub decisions: BTreeMap<Run, Decision>,
     pub inputs: Vec<Input>,
     /// By sender and text.
@@ -221,6 +226,32 @@ pub(crate) struct Facts {
 impl Facts {
     pub fn station(&mut self, station: StationId) -> &mut StationFacts {
         self.stations.entry(station).or_default()
+    }
+
+    /// The wipes and rollbacks of a rover or a relay.
+    pub fn disk_losses(&self, station: StationId) -> &[DiskLoss] {
+        let own = self.stations.get(&station).or(self.others.get(&station));
+        own.map_or(&[], |it| &it.disk_losses)
+    }
+
+    /// Whether a rover was dead or stopped from the start of run `first` to the deadline of `last`.
+    pub fn was_off(&self, rover: StationId, first: Run, last: Run) -> bool {
+        let (own, span) = (
+            &self.stations[&rover],
+            [ClockReading::at(first, 0), self.deadline(last)],
+        );
+        !own.had_bad_disk && (own.outages.iter()).any(|it| span.iter().all(|at| it.contains(at)))
+    }
+
+    /// The last run up to `until` that counts though nobody told it, if it or one before it may have had `rover` as a member.
+    pub fn last_untold(&self, rover: StationId, until: Run) -> Option<Run> {
+        let mut first = 0;
+        let untold = self.decisions.keys().filter_map(|&run| {
+            let first = std::mem::replace(&mut first, run + 1);
+            let last = self.followed(run)?.min(until);
+            (first <= last && !self.was_off(rover, first, last)).then_some(last)
+        });
+        untold.max()
     }
 
     pub fn deadline(&self, run: Run) -> ClockReading {
@@ -265,6 +296,16 @@ impl Facts {
         self.rovers(run).unwrap_or(self.stations.len())
     }
 
+    /// The fixed stations that have the vote in `run`, unless the rovers have it.
+    pub fn fixed_voters(&self, run: Run) -> Option<&BTreeSet<StationId>> {
+        Some(&self.epoch(run)?.voters).filter(|it| !it.is_empty())
+    }
+
+    /// How many stations have it.
+    pub fn voters(&self, run: Run) -> usize {
+        (self.fixed_voters(run)).map_or(self.rovers_known(run), BTreeSet::len)
+    }
+
     /// The algorithms of `run`. The census goes first, since its sum settles doubts.
     pub fn algorithms(&self, run: Run) -> Vec<&str> {
         let names = (self.epoch(run)).map_or(&self.summary.algorithms, |it| &it.algorithms);
@@ -282,13 +323,16 @@ impl Facts {
         first.filter(|_| season > 0).map_or(0, |it| *it.0)
     }
 
-    /// How many stations lost a disk `so` in the runs from `first` on, up to the end of `last`.
+    /// How many voters of run `first` lost a disk `so` from then on, up to the end of `last`.
     pub fn disks_lost(&self, first: Run, last: Run, so: fn(&DiskLoss) -> bool) -> usize {
         let span = ClockReading::at(first, 0)..self.deadline(last);
-        let has_lost = |it: &&StationFacts| {
-            (it.disk_losses.iter()).any(|it| so(it) && span.contains(&it.struck))
+        let has_lost = |&&id: &&StationId| {
+            (self.disk_losses(id).iter()).any(|it| so(it) && span.contains(&it.struck))
         };
-        self.stations.values().filter(has_lost).count()
+        match self.fixed_voters(first) {
+            Some(voters) => voters.iter().filter(has_lost).count(),
+            None => self.stations.keys().filter(has_lost).count(),
+        }
     }
 
     /// The run that a result says it follows, or if it does not say, the last to commit before it.

@@ -72,13 +72,12 @@ impl<'a> Ledger<'a> {
     }
 
     /// Takes off the tallies what the seasons before run `start` counted. `last_told` is the last told run
-    /// that had a station as a member, and `last_untold` the last run of those seasons that counts though
-    /// nobody told it.
+    /// that had a station as a member, and `last_untold` the last that may have, though nobody told it.
     pub fn close_season(
         &mut self,
         start: Run,
         last_told: impl Fn(StationId) -> Option<Run>,
-        last_untold: Option<Run>,
+        last_untold: impl Fn(StationId) -> Option<Run>,
     ) {
         self.advance_to(start.saturating_sub(1));
         let was_counted = |input: &Input, from| Some(from) <= last_told(input.station);
@@ -91,7 +90,7 @@ impl<'a> Ledger<'a> {
         for (input, from) in std::mem::take(&mut self.totalled) {
             // A correction goes on only if it corrects inputs that go on too.
             let is_correction = matches!(input.change, OfferedChange::Subtract(_));
-            let is_in_doubt = Some(from) <= last_untold || is_correction;
+            let is_in_doubt = Some(from) <= last_untold(input.station) || is_correction;
             if !was_counted(input, from) && !is_in_doubt {
                 self.totalled.push((input, from));
                 continue;

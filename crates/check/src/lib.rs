@@ -22,7 +22,7 @@ mod sums;
 pub use folder::{check_folder, read_folder};
 pub use functions::{AlgorithmState, Functions, Inputs};
 pub use judge::{Judge, MIN_PROGRESS};
-pub use quorum::{disks_tolerated, joined_to_quorum};
+pub use quorum::{disks_tolerated, joined_to_quorum, quorum_of};
 pub use record::{
     AckLine, ClockReading, EventLine, FORMAT_VERSION, Line, OfferedChange, OutcomeLine,
     RecordedEpoch, RecordedEvent, RecordedFault, Summary, ToldFate, ToldOrder, ToldStatus,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 
 use crate::facts::{Facts, StationFacts};
-use crate::quorum::can_commit;
+use crate::quorum::{Debt, debts};
 use crate::{
     LongLinkShares, Progress, Report, Rule, Run, Share, StationId, ToldStatus, Verdict,
     disks_tolerated,
@@ -31,12 +31,11 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
         report.notes.push(note);
     }
     judge_relays(facts, min_percent, &mut report.progress);
-    let stations = facts.stations.values();
-    let lost = stations.filter(|it| !it.disk_losses.is_empty()).count();
-    let tolerated = disks_tolerated(facts.rovers_known(Run::MAX));
+    let lost = facts.disks_lost(0, facts.summary.runs, |_| true);
+    let tolerated = disks_tolerated(facts.voters(0));
     if lost > tolerated && !report.breaches.is_empty() {
         report.notes.push(format!(
-            "{lost} stations lost a disk; the promises allow for {tolerated} at a time"
+            "{lost} voters lost a disk; the promises allow for {tolerated} at a time"
         ));
     }
     if facts.summary.open_to_clients && !report.breaches.is_empty() {
@@ -128,15 +127,15 @@ fn owed<'a>(
 fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
     let mut progress = Progress::default();
     let is_counted = |run| is_all_outside_class(facts) || !facts.summary.is_outside_class(run);
-    for (&run, joined) in by_run
-        .iter()
-        .filter(|(run, it)| is_counted(**run) && can_commit(facts, **run, it))
-    {
+    for (run, debt) in debts(facts, by_run) {
+        if !is_counted(run) || debt == Debt::Nothing {
+            continue;
+        }
         let (mut commits, mut members) = (Share::default(), Share::default());
         let decision = facts.decisions.get(&run);
-        for (station, own) in owed(facts, run, joined) {
+        for (station, own) in owed(facts, run, &by_run[&run]) {
             commits.count(own.committed(run));
-            if !may_be_recovering(facts, by_run, station, run) {
+            if debt == Debt::CommitAndPlace && !may_be_recovering(facts, by_run, station, run) {
                 let is_member = decision.is_some_and(|decision| decision.counts(station));
                 members.count(is_member);
                 if own.starts_since_commit(run) >= 3 {

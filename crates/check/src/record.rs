@@ -41,6 +41,9 @@ pub struct Summary {
     /// The roster places that are not rovers: relays, and those that are retired.
     #[serde(default, rename = "decoys", skip_serializing_if = "Vec::is_empty")]
     pub non_rovers: Vec<StationId>,
+    /// The fixed stations that have the vote. With none, the rovers have it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub voters: BTreeSet<StationId>,
     /// The algorithms that ran. None means the census.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub algorithms: Vec<String>,
@@ -76,6 +79,9 @@ pub struct RecordedEpoch {
     /// The first run that the fleet played in it.
     pub run: Run,
     pub rovers: BTreeSet<StationId>,
+    /// As [`Summary::voters`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub voters: BTreeSet<StationId>,
     /// The algorithms. None means the census.
     #[serde(default)]
     pub algorithms: Vec<String>,
@@ -248,7 +254,7 @@ pub enum RecordedEvent {
     },
     /// The fleet has gone on to another epoch. It is recorded before any commit of that epoch.
     Epoch(RecordedEpoch),
-    /// The rovers that were up for all of a run and joined to a quorum of such rovers, recorded
+    /// The rovers that were up for all of a run and joined to a quorum of such voters, recorded
     /// after its deadline. Progress is owed to these.
     Joined { run: Run, stations: Vec<StationId> },
     /// Those that were joined if links too long to rely on count as well, where that is more.
@@ -257,7 +263,7 @@ pub enum RecordedEvent {
     /// are in neither list.
     Relays {
         run: Run,
-        /// Those that were up for all of it, in the piece of the fence that served a quorum.
+        /// Those that were up for all of it, in the part of the fence that had a quorum.
         up: Vec<StationId>,
         /// Those that were down for all of it.
         down: Vec<StationId>,

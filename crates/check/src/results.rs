@@ -31,13 +31,17 @@ pub(crate) fn judge(facts: &Facts, functions: Option<&dyn Functions>, report: &m
         }
         let mut legacy = season.inherit(run, &mut ledger, report);
         ledger.advance_to(run);
+        let is_empty = facts.rovers(run) == Some(decision.excluded.len());
         for name in facts.algorithms(run) {
             let result = match name {
                 CENSUS => &decision.result,
                 _ => &decision.result[name],
             };
             if name != CENSUS {
-                let state = legacy.states.entry(name).or_default();
+                let kept = legacy.states.entry(name).or_default();
+                // A run with no members steps no state.
+                let mut unkept = is_empty.then(|| kept.clone());
+                let state = unkept.as_mut().unwrap_or(kept);
                 let inputs = || sure_inputs(facts, &ledger, &fields, decision);
                 let expected = functions.and_then(|it| it.evaluate(name, &inputs()?, state));
                 match expected {

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use crate::facts::{Decision, Facts, TALLY};
 use crate::ledger::{Ledger, Span};
-use crate::{AlgorithmState, ClockReading, Report, Rule, Run, StationId, disks_tolerated};
+use crate::{AlgorithmState, ClockReading, Report, Rule, Run, StationId, disks_tolerated, quorum_of};
 
 /// The tally of a rover after a run has been undone.
 const ANY_TALLY: Span = Span {
@@ -51,10 +51,7 @@ impl<'a> Season<'a> {
             let members = facts.stations.keys().filter(|&&id| decision.counts(id));
             last_told.extend(members.map(|&id| (id, told)));
         }
-        // An untold run may itself follow any since the last that was told.
-        let followed = (facts.decisions.range(..=run)).filter_map(|it| facts.followed(*it.0));
-        let untold = followed.filter(|it| !facts.decisions.contains_key(it));
-        let last_untold = untold.max().map(|it| it.min(start - 1));
+        let last_untold = |id| facts.last_untold(id, start - 1);
         ledger.close_season(start, |id| last_told.get(&id).copied(), last_untold);
         self.latest.1 = Legacy::default();
         true
@@ -78,13 +75,19 @@ impl<'a> Season<'a> {
         match follows {
             _ if follows == latest => return legacy,
             _ if follows < Some(start) => return Legacy::default(),
-            // Nobody told these runs, so any rover may have been a member of any of them.
+            // Nobody told these runs, so any rover that was on may have been a member of any of them.
             Some(follows) if Some(follows) > latest && follows < run => {
-                let mut next = Some(latest.map_or(0, |it| it + 1).max(start));
+                let (facts, first) = (self.facts, latest.map_or(0, |it| it + 1).max(start));
+                if (facts.stations.keys()).all(|&id| facts.was_off(id, first, follows)) {
+                    return legacy;
+                }
+                let mut next = Some(first);
                 while let Some(untold) = next.filter(|&it| it <= follows) {
                     ledger.advance_to(untold);
                     for (station, span) in ledger.spans(TALLY) {
-                        legacy.tallies.entry(station).or_default().cover(span);
+                        if !facts.was_off(station, untold, follows) {
+                            legacy.tallies.entry(station).or_default().cover(span);
+                        }
                     }
                     next = ledger.next_due();
                 }
@@ -157,9 +160,9 @@ impl<'a> Season<'a> {
     }
 }
 
-/// A run follows an earlier one, and skips none that has committed. With more disks lost since
-/// than a quorum spares, it still skips none that a rover has committed and kept. Only if so many
-/// were put back, perhaps unnoticed, must that rover be a member.
+/// A run follows an earlier one, and skips none that has committed. If the voters have lost so many disks
+/// since that none need hold it, it still skips none that a rover has committed and kept. Only if disks
+/// that were put back, perhaps unnoticed, can have hidden the loss must that rover be a member.
 fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String> {
     let decision = &facts.decisions[&run];
     let told = decision.result.get("follows").unwrap_or(&Value::Null);
@@ -168,11 +171,20 @@ fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String
     }
     let skipped = follows.map_or(0, |follows| follows + 1)..run;
     let (&undone, _) = facts.decisions.range(skipped.clone()).next_back()?;
-    let spare = disks_tolerated(facts.rovers_known(undone));
-    if facts.disks_lost(undone, run, |_| true) <= spare {
+    let (voters, lost) = (facts.voters(undone), |so| facts.disks_lost(undone, run, so));
+    let spare = disks_tolerated(voters);
+    let (is_held, is_noticed) = match facts.fixed_voters(undone) {
+        None => (lost(|_| true) <= spare, lost(|it| !it.is_wipe) <= spare),
+        // Relays that know of their loss wait for one that has kept its disk, or else for a rover.
+        Some(_) => {
+            let put_back = lost(|it| !it.is_wipe && !it.kept_log);
+            let has_keeper = lost(|it| !it.kept_log) < quorum_of(voters);
+            (put_back <= spare && has_keeper, put_back == 0)
+        }
+    };
+    if is_held {
         return Some(format!("follows {told}, and so undoes run {undone}"));
     }
-    let is_noticed = facts.disks_lost(undone, run, |it| !it.is_wipe) <= spare;
     let mut keepers = (facts.stations.iter()).filter(|&(&id, _)| is_noticed || decision.counts(id));
     keepers.find_map(|(id, own)| {
         let mut told_runs = own.outcomes.range(skipped.clone()).map(|(&it, _)| it);

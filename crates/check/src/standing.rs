@@ -74,9 +74,7 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     };
     // A run can count though nobody told it. Later sums of its season must then have the input.
     let is_hidden = |told: ClockReading| {
-        let followed = (facts.decisions.keys()).filter_map(|&run| facts.followed(run));
-        let mut untold = followed.filter(|run| !facts.decisions.contains_key(run));
-        untold.any(|run| first_run <= run && run as i64 <= told.run)
+        told.run >= 0 && facts.last_untold(station, told.run as Run) >= Some(first_run)
     };
     let is_correction = matches!(input.change, OfferedChange::Subtract(_));
     match input.fate {

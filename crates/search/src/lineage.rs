@@ -52,18 +52,19 @@ pub(crate) fn census_with(has_orders: bool, has_marks: bool) -> Arc<dyn Algorith
     catalog.resolve(&names).expect("they go together")
 }
 
-/// Whether `result` starts from the state of the run that it follows, given the `earlier` results.
-/// Where nobody told that run, it must have taken more steps than the last one told before it.
+/// Whether `result` starts from the state of the run that it follows, given the `earlier` results. One with no
+/// members takes no step. Where nobody told that run, it must have taken more steps, unless a fence played it alone.
 pub fn keeps_state(earlier: &BTreeMap<Run, Value>, result: &Value) -> bool {
     let Some(before) = result.get(NAME).map(|it| &it["before"]) else {
         return true;
     };
-    let Some(follows) = result["follows"].as_u64() else {
-        return *before == json!([0, 0]);
-    };
-    match earlier.range(..=follows).next_back() {
-        Some((&run, last)) if run == follows => last[NAME]["after"] == *before,
-        Some((_, last)) => last[NAME]["after"][0].as_u64() < before[0].as_u64(),
-        None => before[0] != 0,
+    let follows = result["follows"].as_u64();
+    let last = follows.and_then(|it| earlier.range(..=it).next_back());
+    let left = last.map_or(json!([0, 0]), |(_, it)| {
+        it[NAME][if it["count"] == 0 { "before" } else { "after" }].clone()
+    });
+    if last.map(|it| *it.0) == follows {
+        return left == *before;
     }
+    left[0].as_u64() < before[0].as_u64() || left == *before && result.get("relays_down").is_some()
 }

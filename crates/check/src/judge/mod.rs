@@ -44,6 +44,7 @@ impl Judge {
             let roster = (0..=StationId::MAX).take(stations);
             facts.begin_epoch(RecordedEpoch {
                 rovers: roster.filter(|&id| facts.is_rover(id, 0)).collect(),
+                voters: facts.summary.voters.clone(),
                 algorithms: facts.summary.algorithms.clone(),
                 ..RecordedEpoch::default()
             });
@@ -207,11 +208,9 @@ impl Judge {
     }
 
     fn last_loss(&mut self, station: StationId) -> Option<&mut DiskLoss> {
-        self.facts
-            .stations
-            .get_mut(&station)?
-            .disk_losses
-            .last_mut()
+        let own = self.facts.stations.get_mut(&station);
+        let own = own.or(self.facts.others.get_mut(&station));
+        own?.disk_losses.last_mut()
     }
 
     fn breach(&mut self, rule: Rule, run: Run, by: StationId, detail: &str) {
@@ -221,10 +220,11 @@ impl Judge {
     fn fault(&mut self, at: ClockReading, kind: RecordedFault, ids: &[StationId], healed: bool) {
         let is_mid_run = !self.facts.is_over(at);
         for &station in ids.iter().filter(|_| kind != RecordedFault::Cut) {
-            if self.facts.is_ever_rover(station) {
-                let healed_at = healed.then_some(self.position);
-                (self.facts.station(station)).suffer(kind, at, is_mid_run, healed_at);
-            }
+            let own = match self.facts.is_ever_rover(station) {
+                true => self.facts.station(station),
+                false => self.facts.others.entry(station).or_default(),
+            };
+            own.suffer(kind, at, is_mid_run, healed.then_some(self.position));
         }
     }
 }

@@ -1,9 +1,11 @@
 //! The actions that make up each kind of fault.
 
+use quiet_mesh_check::quorum_of;
 use quiet_mesh_core::{Change, PhaseKind, StationId, Timing};
 use quiet_mesh_scenario::{FaultKind, Link};
 use quiet_mesh_sim::{Disk, WriteFault};
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use super::{Kind, Nemesis};
 use crate::meshes::near;
@@ -17,7 +19,7 @@ impl<D: Drive> Nemesis<'_, D> {
                 let size = self.side();
                 let side = self.some(size);
                 self.until(
-                    Action::Cut(vec![self.with_relays(side)]),
+                    Action::Cut(vec![self.with_followers(side)]),
                     end,
                     Action::Cut(Vec::new()),
                 );
@@ -36,18 +38,14 @@ impl<D: Drive> Nemesis<'_, D> {
                 }
                 self.until(Action::Cut(vec![side]), end, Action::Cut(Vec::new()));
             }
-            Kind::Blackout | Kind::Amnesia => {
-                let rovers = self
-                    .world
-                    .rovers()
-                    .iter()
-                    .filter(|_| kind == Kind::Blackout);
-                let fence = self.world.relays();
-                for station in Vec::from_iter(rovers.chain(fence).copied()) {
+            Kind::Blackout => {
+                for station in [self.world.rovers(), self.world.relays()].concat() {
                     let start = end + u64::from(self.rng.random_ratio(1, 4));
                     self.fell(FaultKind::Crash, station, start);
                 }
             }
+            Kind::WholeFence => self.strike_fence(end),
+            Kind::Shift => self.change_shift(),
             Kind::Disk => {
                 for station in self.group() {
                     self.spoil_disk(station);
@@ -89,7 +87,7 @@ impl<D: Drive> Nemesis<'_, D> {
     }
 
     pub(super) fn fell(&mut self, kind: FaultKind, station: StationId, end: u64) {
-        let may_lose_disk = self.may_lose_disk(station);
+        let may_lose_disk = self.may_lose_disk(station, kind == FaultKind::Wipe);
         self.world.act(match kind {
             FaultKind::Pause => Action::Pause(station),
             FaultKind::Wipe if may_lose_disk => Action::Wipe(station),
@@ -100,6 +98,38 @@ impl<D: Drive> Nemesis<'_, D> {
             _ => Action::Crash(station),
         });
         self.at(end, Action::Start(station));
+    }
+
+    fn strike_fence(&mut self, end: u64) {
+        use FaultKind::*;
+        let kinds = [None, Some(Crash), Some(Pause), Some(Wipe), Some(Rollback)];
+        let kind = kinds[self.rng.random_range(0..kinds.len())];
+        for relay in self.world.relays().to_vec() {
+            let end = end + u64::from(self.rng.random_ratio(1, 4));
+            match kind {
+                Some(kind) => self.fell(kind, relay, end),
+                None => {
+                    self.spoil_disk(relay);
+                    self.at(end, Action::Disk(relay, Disk::default()));
+                }
+            }
+        }
+    }
+
+    /// Each of a few runs has its own rovers on. A parked one belongs to the fence, and stays.
+    fn change_shift(&mut self) {
+        let mut free = self.world.rovers().to_vec();
+        free.retain(|it| !self.world.relays().contains(it));
+        let off: fn(_) -> _ = [Action::Crash, Action::Pause][self.rng.random_range(0..2)];
+        let (start, runs) = (self.next_start(), self.rng.random_range(1..=4));
+        for run in 0..runs {
+            free.shuffle(&mut self.rng);
+            let on = [0, 0, 1, free.len() / 3][self.rng.random_range(0..4)];
+            for &rover in free.iter().skip(on) {
+                self.at(start + run * self.run_blocks, off(rover));
+                self.at(start + (run + 1) * self.run_blocks, Action::Start(rover));
+            }
+        }
     }
 
     fn spoil_disk(&mut self, station: StationId) {
@@ -124,13 +154,14 @@ impl<D: Drive> Nemesis<'_, D> {
         }
     }
 
-    /// Two quorums, one after the other, that share as few rovers as can be. Those restart in
+    /// Two quorums, one after the other, that share as few voters as can be. Those restart in
     /// between: within a run, which invites a second vote, or after it with no disk.
     fn defect(&mut self) {
         let timing = self.timing.clone();
-        let rovers = self.some(usize::MAX);
-        let spare = rovers.len() - self.world.sim().fleet().quorum();
-        let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
+        let voters = self.some(usize::MAX);
+        let spare = voters.len() - quorum_of(voters.len());
+        let (first, second) = (&voters[..spare], &voters[voters.len() - spare..]);
+        let [first, second] = [first, second].map(|it| self.with_followers(it.to_vec()));
         let start = self.next_start();
         let run = timing.blocks_per_run();
         let after_vote = vote_block(&timing) + self.rng.random_range(1..4);
@@ -138,9 +169,9 @@ impl<D: Drive> Nemesis<'_, D> {
             true => (after_vote, run, Action::Crash),
             false => (run, 2 * run, Action::Wipe),
         };
-        self.at(start, Action::Cut(vec![first.to_vec()]));
-        self.at(start + turn, Action::Cut(vec![second.to_vec()]));
-        for &station in &rovers[spare..rovers.len() - spare] {
+        self.at(start, Action::Cut(vec![first]));
+        self.at(start + turn, Action::Cut(vec![second]));
+        for &station in &voters[spare..voters.len() - spare] {
             self.at(start + turn, fall(station));
             self.at(start + turn, Action::Start(station));
         }
@@ -152,7 +183,8 @@ impl<D: Drive> Nemesis<'_, D> {
         let start = self.next_start();
         let vote = vote_block(&timing);
         let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];
-        let deaf = self.some(self.world.rovers().len() - 1);
+        let deaf = self.some(self.world.voters().len() - 1);
+        let deaf = self.with_followers(deaf);
         self.at(from, Action::Deafen(deaf));
         self.at(start + timing.blocks_per_run(), Action::Deafen(Vec::new()));
     }
@@ -180,7 +212,7 @@ fn vote_block(timing: &Timing) -> u64 {
     let mut blocks = (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let is_vote = |it: &quiet_mesh_core::Block| match it.kind {
         PhaseKind::Gossip => it.first_slot >= timing.vote_slot,
-        kind => kind == PhaseKind::Poll,
+        kind => kind == PhaseKind::Count,
     };
     blocks.find(is_vote).expect("a run has a vote").index
 }

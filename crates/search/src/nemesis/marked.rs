@@ -117,7 +117,7 @@ impl<D: Drive> Nemesis<'_, D> {
             Some(Turn::Copy) if machines > 1 => Action::Trade(away),
             _ => return,
         };
-        if self.may_lose_disk(id) {
+        if self.may_lose_disk(id, false) {
             self.world.act_all([action, Action::Start(id)]);
         }
     }

@@ -34,11 +34,16 @@ enum Kind {
     Blackout,
     /// Some of the relays nearest the centre are cut off, with all that lies on their side or alone.
     Schism,
-    /// Every relay loses power, and with it the snapshot.
-    Amnesia,
+    /// Every relay has one fault at once.
+    WholeFence,
+    /// The rovers go off together, and none, one or some come on.
+    Shift,
 }
 
-const FENCE_KINDS: [Kind; 3] = [Kind::Schism, Kind::Schism, Kind::Amnesia];
+const FENCE_KINDS: [Kind; 6] = {
+    use Kind::*;
+    [Schism, Schism, Defect, WholeFence, WholeFence, Shift]
+};
 
 const KINDS: [Kind; 15] = {
     use FaultKind::*;
@@ -204,14 +209,14 @@ impl<'a, D: Drive> Nemesis<'a, D> {
     fn act_due(&mut self) {
         for action in self.later.remove(&self.block).unwrap_or_default() {
             match action {
-                Action::Wipe(station) if !self.may_lose_disk(station) => {}
+                Action::Wipe(station) if !self.may_lose_disk(station, true) => {}
                 action => self.world.act(action),
             }
         }
     }
 
-    fn may_lose_disk(&self, station: StationId) -> bool {
-        self.is_reckless || self.world.can_spare_disk(station)
+    fn may_lose_disk(&self, station: StationId, is_wipe: bool) -> bool {
+        self.is_reckless || self.world.can_spare_disk(station, is_wipe)
     }
 
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.

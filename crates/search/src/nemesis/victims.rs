@@ -1,5 +1,6 @@
 //! Whom a fault strikes.
 
+use quiet_mesh_check::quorum_of;
 use quiet_mesh_core::StationId;
 use quiet_mesh_sim::Power;
 use rand::Rng;
@@ -19,32 +20,33 @@ impl<D: Drive> Nemesis<'_, D> {
         (self.victim.filter(|_| small && self.rng.random())).unwrap_or(any)
     }
 
-    /// The size of one side of a cut: an even split, just over or under a quorum, or any.
+    /// The voters on one side of a cut: an even split, just over or under a quorum, or any.
     pub(super) fn side(&mut self) -> usize {
-        let (rovers, quorum) = (self.world.rovers().len(), self.world.sim().fleet().quorum());
-        let any = self.rng.random_range(1..=rovers);
-        [rovers / 2, quorum, quorum - 1, 1, any][self.rng.random_range(0..5)]
+        let voters = self.world.voters().len();
+        let (quorum, any) = (quorum_of(voters), self.rng.random_range(1..=voters));
+        [voters / 2, quorum, quorum - 1, 1, any][self.rng.random_range(0..5)]
     }
 
-    /// Up to `count` rovers: a stretch of the mesh, or any.
+    /// Up to `count` voters: a stretch of the mesh, or any.
     pub(super) fn some(&mut self, count: usize) -> Vec<StationId> {
-        let mut rovers = self.world.rovers().to_vec();
-        rovers.shuffle(&mut self.rng);
-        if rovers.len() > LARGE_FLEET || self.rng.random() {
+        let mut voters = self.world.voters().to_vec();
+        voters.shuffle(&mut self.rng);
+        if voters.len() > LARGE_FLEET || self.rng.random() {
             let x_m = |id: &StationId| self.mesh.stations[usize::from(*id)].x_m;
-            rovers.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
+            voters.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
         }
-        rovers.truncate(count);
-        rovers
+        voters.truncate(count);
+        voters
     }
 
-    /// The rovers on one `side` of a cut, and the relays that are nearest to them.
-    pub(super) fn with_relays(&self, mut side: Vec<StationId>) -> Vec<StationId> {
+    /// The voters on one `side` of a cut, and the other rovers that are nearest to them.
+    pub(super) fn with_followers(&self, mut side: Vec<StationId>) -> Vec<StationId> {
         let place = |id: &StationId| self.mesh.stations[usize::from(*id)];
-        for &relay in self.world.relays() {
-            let apart_m = |id: &&StationId| place(id).distance(place(&relay)) as u64;
-            let nearest = self.world.rovers().iter().min_by_key(apart_m);
-            side.extend(nearest.is_some_and(|it| side.contains(it)).then_some(relay));
+        let voters = self.world.voters();
+        for rover in self.world.rovers().iter().filter(|it| !voters.contains(it)) {
+            let apart_m = |id: &&StationId| place(id).distance(place(rover)) as u64;
+            let nearest = voters.iter().min_by_key(apart_m);
+            side.extend(nearest.is_some_and(|it| side.contains(it)).then_some(rover));
         }
         side
     }

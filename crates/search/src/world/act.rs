@@ -235,6 +235,10 @@ impl<D: Drive> World<D> {
         self.witness.count("logs that outlived a store", keeps_log);
         let dossier = &mut self.dossiers[usize::from(station)];
         dossier.lost_disk_in = Some(self.witness.clock().run);
+        if kind == RecordedFault::Rollback {
+            dossier.put_back_in = dossier.lost_disk_in;
+        }
+        (self.witness).count("relays' disks lost", self.relays.contains(&station));
         if !keeps_log {
             dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
             self.witness.event(RecordedEvent::Unnoticed { station });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use quiet_mesh_check::quorum_of;
 use quiet_mesh_core::{Run, StationId, Time};
 
 use super::World;
@@ -52,8 +53,12 @@ impl<D: Drive> World<D> {
         }
     }
 
-    /// Added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
+    /// With no fence, added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
     fn has_a_quorum_voted(&self) -> bool {
+        if !self.relays.is_empty() {
+            let votes = (self.relays.iter()).filter(|it| self.duties.voters.contains(it));
+            return votes.count() >= quorum_of(self.relays.len());
+        }
         let (since, now) = self.epochs.last().expect("one is first");
         for (first_run, fleet) in self.epochs.iter().rev() {
             let is_added = |&id: &StationId| now.is_rover(id) && !fleet.is_rover(id);

@@ -58,6 +58,9 @@ impl<D: Drive> World<D> {
     /// Whether each roster that may have the vote keeps a quorum without the rovers that are `gone`, as
     /// `provision` demands.
     pub(super) fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
+        if !self.relays.is_empty() {
+            return true;
+        }
         let nodes = self.stations().filter_map(|it| self.sim.node(it));
         let latest = nodes.filter_map(|it| it.last_commit()).max();
         let voters = latest.map_or(0, |it| it.joining.unwrap_or(it.voters).epoch);
@@ -133,6 +136,7 @@ impl<D: Drive> World<D> {
         self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
             run: first_run,
             rovers: self.rovers.iter().copied().collect(),
+            voters: self.relays.iter().copied().collect(),
             season,
             ..RecordedEpoch::default()
         }));

@@ -1,6 +1,6 @@
 //! Stations that stay deaf, mute or dead, and the runs that the others are owed all the same.
 
-use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
+use quiet_mesh_check::{RecordedEvent, joined_to_quorum, quorum_of};
 use quiet_mesh_core::{Run, StationId};
 use quiet_mesh_sim::air::Service;
 use rand::Rng;
@@ -14,7 +14,7 @@ const MOST_AILING: usize = 6;
 
 impl<D: Drive> World<D> {
     /// Makes a few stations of a healed fleet deaf, mute or dead, and plays so many `runs` that every
-    /// other rover is owed. Returns the last.
+    /// other rover is owed. On a fence, all rovers but a few may be off too. Returns the last.
     pub fn play_with_lasting_faults(&mut self, runs: usize, rng: &mut impl Rng) -> Run {
         let (mut ailing, mut kinds) = (Vec::new(), [(); 3].map(|()| Vec::new()));
         for _ in 0..rng.random_range(1..=MOST_AILING) {
@@ -27,6 +27,14 @@ impl<D: Drive> World<D> {
                 ailing.push(station);
                 kinds[rng.random_range(0..3)].push(station);
             }
+        }
+        if !self.relays.is_empty() && rng.random() {
+            let on = Vec::from_iter(self.rovers.choose_multiple(rng, 2).copied());
+            let on = [&on[..rng.random_range(1..=on.len())], &ailing, &self.relays].concat();
+            let off = without(&self.rovers, &on);
+            self.witness.count("lasting nights", !off.is_empty());
+            ailing.extend(&off);
+            kinds[2].extend(off);
         }
         (self.witness).count("stations with a lasting fault", ailing.len() as u64);
         let [deaf, mute, dead] = kinds;
@@ -55,10 +63,18 @@ impl<D: Drive> World<D> {
         (run, is_whole)
     }
 
-    /// Whether the other rovers are a quorum of every roster that may count, and are all joined.
+    /// Whether the other voters are a quorum of every roster that may count, and all the others are joined.
     fn can_do_without(&self, ailing: &[StationId]) -> bool {
         let (fleet, mesh) = (self.sim.fleet(), &self.first_mesh);
         let rovers = without(&self.rovers, ailing);
+        if let Some(layout) = fleet.fence() {
+            let is_up = |id| !ailing.contains(&id);
+            let piece = Service::new(layout.fence(), mesh).best_piece(&rovers, is_up, |_, _| true);
+            let relays = without(&self.relays, ailing).len();
+            return piece.rovers == rovers
+                && piece.relays.len() == relays
+                && relays >= quorum_of(self.relays.len());
+        }
         // The judge knows one roster, so it cannot tell when lost disks leave an older one short.
         let may_be_behind = |id: &&StationId| {
             let own = &self.dossiers[usize::from(**id)];
@@ -80,14 +96,9 @@ impl<D: Drive> World<D> {
         {
             return false;
         }
-        let Some(layout) = fleet.fence() else {
-            let links = mesh.two_way_links().into_iter();
-            let links = links.filter(|it| it.2 <= self.longest_link);
-            return joined_to_quorum(1, &rovers, links.map(|it| (it.0, it.1))) == rovers;
-        };
-        let is_up = |id| !ailing.contains(&id);
-        let piece = Service::new(layout.fence(), mesh).best_piece(&rovers, is_up, |_, _| true);
-        piece.rovers == rovers && piece.relays.len() == without(&self.relays, ailing).len()
+        let links = mesh.two_way_links().into_iter();
+        let links = links.filter(|it| it.2 <= self.longest_link);
+        joined_to_quorum(1, &rovers, links.map(|it| (it.0, it.1))) == rovers
     }
 }
 

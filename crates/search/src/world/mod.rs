@@ -47,8 +47,9 @@ struct Dossier<Image> {
     was_torn: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
-    /// The run of its latest wipe or rollback.
+    /// The run of its latest wipe or rollback, and of its latest rollback.
     lost_disk_in: Option<i64>,
+    put_back_in: Option<i64>,
     /// The latest committed run that had it as a member.
     counted_in: Option<Run>,
 }
@@ -151,6 +152,11 @@ impl<D: Drive> World<D> {
         &self.relays
     }
 
+    /// The stations of the fence, or else the rovers.
+    pub fn voters(&self) -> &[StationId] {
+        [&self.relays, &self.rovers][usize::from(self.relays.is_empty())]
+    }
+
     /// Every id on the roster.
     pub fn stations(&self) -> Range<StationId> {
         0..self.dossiers.len() as StationId
@@ -164,17 +170,27 @@ impl<D: Drive> World<D> {
         block.map_or(timing.blocks_per_run(), |it| it.index)
     }
 
-    /// Whether the promises' assumption would still hold if `station` lost its disk: no more than
-    /// the spare disks go between a rover's last counted run and now, under one roster.
-    pub fn can_spare_disk(&self, station: StationId) -> bool {
-        let since = Some(self.all_counted_in());
-        let is_lost = |&&id: &&StationId| {
-            id == station || self.dossiers[usize::from(id)].lost_disk_in >= since
+    /// Whether the promises' assumption would still hold if `station` had its disk wiped, or else put back.
+    /// With no fence, no more than the spare disks go between a rover's last counted run and now, under one roster.
+    /// On a fence, no more than the spare relays' go between two commits, unless all are wipes and no rover's goes.
+    pub fn can_spare_disk(&self, station: StationId, is_wipe: bool) -> bool {
+        let lost = |ids: &[StationId], since: i64| {
+            let is_lost = |&&id: &&StationId| {
+                id == station || self.dossiers[usize::from(id)].lost_disk_in >= Some(since)
+            };
+            ids.iter().filter(is_lost).count()
         };
-        let roster_from = self.changes(|it| it.roles().to_vec()).pop();
-        self.rovers.contains(&station)
-            && since >= roster_from.map(|it| it as i64)
-            && self.rovers.iter().filter(is_lost).count() <= disks_tolerated(self.rovers.len())
+        let rovers_lost = lost(&self.rovers, self.all_counted_in());
+        if self.relays.is_empty() {
+            let roster_from = self.changes(|it| it.roles().to_vec()).pop();
+            return self.rovers.contains(&station)
+                && Some(self.all_counted_in()) >= roster_from.map(|it| it as i64)
+                && rovers_lost <= disks_tolerated(self.rovers.len());
+        }
+        let since = self.committed.last().map_or(-1, |&it| it as i64);
+        let is_put_back = |&id: &StationId| self.dossiers[usize::from(id)].put_back_in >= Some(since);
+        lost(&self.relays, since) <= disks_tolerated(self.relays.len())
+            || is_wipe && rovers_lost == 0 && !self.relays.iter().any(is_put_back)
     }
 
     /// The earliest of the rovers' last counted runs, or -1.

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use quiet_mesh_check::{ClockReading, Judge, Summary};
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
-use quiet_mesh_sim::player::History;
+use quiet_mesh_sim::player::{History, fixed_voters};
 
 /// How often the search reached each thing that it is meant to reach.
 pub type Coverage = BTreeMap<&'static str, u64>;
@@ -38,6 +38,7 @@ impl Witness {
             slots_per_run: fleet.timing().slots_per_run,
             stations: Some(fleet.class().stations),
             non_rovers: others.map(|(id, _)| id).collect(),
+            voters: fixed_voters(fleet),
             ..Summary::default()
         });
         Witness {

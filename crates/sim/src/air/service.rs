@@ -30,7 +30,7 @@ impl<'a> Service<'a> {
         Service { fence, mesh, paths }
     }
 
-    /// The piece that serves most of `rovers`, of stations that are up and that no cut parts.
+    /// The piece with most fixed stations, of those that are up and that no cut parts, and those of `rovers` that it serves.
     pub fn best_piece(
         &self,
         rovers: &[StationId],
@@ -87,11 +87,12 @@ impl<'a> Service<'a> {
             (served.entry(pieces.find(id)).or_default())
                 .extend(rover_schedulers.chain(rovers.get(&id).copied()));
         }
-        let best = served.into_iter().max_by_key(|it| it.1.len());
-        best.map_or_else(Piece::default, |(piece, rovers)| Piece {
+        let piece = |(piece, rovers)| Piece {
             rovers: Vec::from_iter(rovers),
-            relays: Vec::from_iter(relays.into_iter().filter(|&it| pieces.find(it) == piece)),
-        })
+            relays: Vec::from_iter((relays.iter().copied()).filter(|&it| pieces.find(it) == piece)),
+        };
+        let all = served.into_iter().map(piece);
+        all.max_by_key(|it| it.relays.len()).unwrap_or_default()
     }
 
     /// A listener's cell, if the stations that are `answering` have all measured rightly.

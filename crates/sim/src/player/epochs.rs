@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent, RecordedFault};
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
 
-use super::{Backend, Epoch, Experiment, Player, RunAnswer};
+use super::{Backend, Epoch, Experiment, Player, RunAnswer, fixed_voters};
 
 impl Epoch {
     pub(super) fn first(experiment: &Experiment) -> Arc<Self> {
@@ -74,6 +74,7 @@ impl<S: Backend> Player<'_, S> {
         self.history.event(RecordedEvent::Epoch(RecordedEpoch {
             run,
             rovers: rovers.iter().copied().collect(),
+            voters: fixed_voters(fleet),
             algorithms: epoch.algorithms.clone(),
             plain_fields: epoch.plain_fields.clone(),
             season: fleet.season(),
@@ -117,7 +118,7 @@ impl<S: Backend> Player<'_, S> {
         self.note_moment();
     }
 
-    /// Whether these `rovers` are sure to commit the latest run, whoever has the vote. The rovers of an
+    /// With no fence, whether these `rovers` are sure to commit the latest run, whoever has the vote. The rovers of an
     /// epoch have it once all of them have committed a run, or a quorum has if it added none.
     pub(super) fn is_quorum(&self, rovers: &[StationId]) -> bool {
         let (link, mut voters) = (self.fleet().link(), self.epoch(0).fleet.link().electorate());

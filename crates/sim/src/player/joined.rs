@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
+use quiet_mesh_check::{RecordedEvent, joined_to_quorum, quorum_of};
 use quiet_mesh_core::fence::Fence;
-use quiet_mesh_core::{Role, Run, ScheduleKind, Site, StationId};
+use quiet_mesh_core::{Fleet, Role, Run, ScheduleKind, Site, StationId};
 
 use super::{Backend, Player};
 use crate::air::{Piece, Service};
@@ -14,6 +14,12 @@ pub(super) struct Moment {
     up: Vec<StationId>,
     relays_down: Vec<StationId>,
     cuts: Vec<Vec<StationId>>,
+}
+
+/// The fixed stations that the judges take to have the vote. With no fence there are none.
+pub fn fixed_voters(fleet: &Fleet) -> BTreeSet<StationId> {
+    let fence = fleet.fence().into_iter();
+    (fence.flat_map(|it| &it.fence().stations).map(|it| it.id)).collect()
 }
 
 impl<S: Backend> Player<'_, S> {
@@ -92,8 +98,8 @@ impl<S: Backend> Player<'_, S> {
         joined
     }
 
-    /// The rovers that were up for all of `run`, and that one piece of the fence served together
-    /// with a quorum, and that piece: relays that were up and uncut for all of it.
+    /// The piece of the fence with a quorum of fixed stations that were up and uncut for all of `run`,
+    /// and the rovers that were up for all of it and that it served.
     fn served(&self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
@@ -103,7 +109,9 @@ impl<S: Backend> Player<'_, S> {
         let mut rovers = self.experiment.scenario.rovers();
         rovers.retain(|&id| self.fleet().is_rover(id));
         let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
-        let is_owed = self.is_quorum(&piece.rovers) && !self.air_lost;
+        let voters = fixed_voters(self.fleet());
+        let here = piece.relays.iter().filter(|it| voters.contains(it)).count();
+        let is_owed = here >= quorum_of(voters.len()) && self.fleet().plays(run) && !self.air_lost;
         if is_owed { piece } else { Piece::default() }
     }
 

@@ -40,6 +40,7 @@ use faults::Condition;
 pub use history::{History, Offer};
 use inputs::Queue;
 use joined::Moment;
+pub use joined::fixed_voters;
 pub use observer::Observer;
 pub use report::{PlayReport, RunSummary};
 pub use script::time_of;

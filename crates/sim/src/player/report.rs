@@ -9,7 +9,7 @@ use quiet_mesh_core::{FleetUse, RadioUse, Role, Run, StationId};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use super::{Experiment, PlayTotals, RunAnswer};
+use super::{Experiment, PlayTotals, RunAnswer, fixed_voters};
 
 /// How one run ended, as the rovers told it at its deadline. If none told of a commit then, as
 /// they told it once they were back.
@@ -163,6 +163,7 @@ impl PlayReport {
             transmit_share: rovers.share(rovers.transmit),
             stations: Some(timing.stations),
             non_rovers: others.map(|(id, _)| id).collect(),
+            voters: fixed_voters(&experiment.setup.fleet),
             algorithms: scenario.algorithms.clone(),
             outside_class: experiment.outside_class.clone(),
             runs_outside_class: experiment.runs_outside_class(runs.len() as Run),
