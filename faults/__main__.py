@@ -11,6 +11,7 @@ from pathlib import Path
 from . import air, host, log, nodes
 from .controls import run_controls
 from .copies import play_copies
+from .day import play_day
 from .merge import KINDS, merge
 from .record import Record
 from .scenario import Scenario, draw_faults, write_faults
@@ -88,6 +89,12 @@ def arguments() -> Namespace:
     it = command("copies", "run a copy of a station while the original is away", program)
     it.add_argument("--out", type=Path, required=True)
 
+    it = command("day", "play a day of a whole fleet as processes, and check it", program)
+    it.add_argument("--out", type=Path, required=True)
+    it.add_argument("--rovers", type=int, default=800)
+    it.add_argument("--runs", type=int, default=144, help="48 at least")
+    it.add_argument("--seed", type=int, default=1)
+
     season = ArgumentParser(add_help=False, parents=[program])
     season.add_argument("--out", type=Path, required=True)
     season.add_argument("--runs", type=int, default=40, help="with faults and changes")
@@ -155,6 +162,8 @@ def main(args: Namespace) -> bool:
             return print_verdict(verify(Record.read(args.history)))
         case "copies":
             return print_verdict(asyncio.run(play_copies(args.program, args.out)))
+        case "day":
+            return print_verdict(play_day(args))
         case "controls":
             return run_controls(Record.read(args.history))
         case "season":

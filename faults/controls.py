@@ -5,13 +5,13 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from .log import Line
-from .record import Record, rovers_of
+from .record import Record, rovers_and_fence
 from .verify import run_of, verify
 
 
 def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     """What was falsified, the rule that must break, and the false record."""
-    rovers = rovers_of(record)
+    rovers, fence = rovers_and_fence(record)
     # Only a member of the last three runs owes its deliveries. The retired rover may write last.
     counted = {(it["station"], it["run"]) for it in record.history if "counted" in it}
     last_runs = range(record.summary["runs"])[-3:]
@@ -178,6 +178,12 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         return aborted(line) if line["type"] == "outcome" else line | {"type": "seen"}
 
     yield "an order called delivered that its addressee lacks", "orders", changed(unheard)
+    hasty = changed(unheard)
+    learned = later | {"type": "learned", "run": delivered["run"], "at": later["at"]}
+    hasty.events.extend(learned | {"station": it} for it in rovers)
+    hasty.events.append(delivered | {"at": {"run": delivered["run"], "slot": commit["end_slot"]}})
+    hasty.events.remove(delivered)
+    yield "an order called delivered before its addressee has learned it", "orders", hasty
     for what, text in (("an order that nobody sent", ""), ("an order in every run", sent["text"])):
         yield (
             what,
@@ -196,6 +202,23 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
             false_record = changed(lie)
             false_record.events.append(down)
             yield f"{what} told wrongly", "progress", false_record
+    if fence:
+        joined = [it for it in record.events if joined_in(it)]
+        few = min(joined, key=lambda it: len(joined_in(it)))
+        # Only that run is then owed, so no other makes up its share.
+        dark = changed(
+            lambda it: aborted(it) if it["type"] == "outcome" and it["run"] == few["run"] else it
+        )
+        dark.events = [it for it in dark.events if not joined_in(it) or it["run"] == few["run"]]
+        yield "an abort while most rovers are off", "progress", dark
+        wipe |= {"at": {"run": 0, "slot": 0}, "stations": list(rovers)}
+        undone = changed(
+            lambda it: it | {"result": it["result"] | {"follows": None}} if "result" in it else it
+        )
+        undone.events.extend(
+            wipe | {"at": {"run": it, "slot": 1}} | {"type": "fault"} for it in range(calm)
+        )
+        yield "a run that is undone since the rovers have lost their disks", "season", undone
     failing = changed(
         lambda it: aborted(it) if it["type"] == "outcome" and it["station"] % 10 == 0 else it
     )

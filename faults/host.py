@@ -183,6 +183,8 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
             await asyncio.to_thread(swap_disk, client, kind, client.random.random() < 0.5)
     if kind == "rollback" and not (station.folder / OWN_LOG).exists():
         client.note("unnoticed")
+    elif kind in DISK_LOSSES and not is_fragile(station.id):
+        client.note("log-kept")
     client.note("healed", kind=kind)
     if kind == "pause":
         station.signal(signal.SIGCONT)

@@ -118,7 +118,7 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     in_fence: list[tuple[float, int]] = []
     for run in sorted(timeline.of_run.keys() - {-1}):
         epoch = epoch_of(run, epochs)
-        quorum = quorum_of(len(scenario.rovers) - len(epoch["retired"]))
+        quorum = quorum_of(len(scenario.fence) or len(scenario.rovers) - len(epoch["retired"]))
         # A station that missed the announcement is on its own schedule until it has heard.
         late = (it for it in statuses if not knows(it, epoch))
         unaware = {it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew}
@@ -150,6 +150,7 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
 
     summary: Line = {"seed": 0, "air_seconds": 0, "transmit_share": 0, "stations": roster}
     summary |= {"decoys": sorted(scenario.first_places.keys() - set(scenario.rovers))}
+    summary |= {"voters": sorted(scenario.fence)}
     summary |= {"runs": timeline.runs, "slots_per_run": timeline.slots}
     seen = figures(lines, air, timeline, faults, roster)
     out.mkdir(parents=True)
@@ -173,7 +174,9 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
             yield line | before | heard | {"field": "tally", "change": {"add": line["add"]}}
         case "ack":
             yield line
-        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled" | "unnoticed":
+        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled":
+            yield line | after
+        case "unnoticed" | "log-kept":
             yield line | after
         case "unanswered-fate":
             yield line | after
@@ -251,7 +254,7 @@ def parts(stations: set[int], links: dict[int, set[int]], cut: set[int]) -> Iter
 def served(
     scenario: Scenario, run: int, steady: set[int], cut: set[int], quorum: int
 ) -> tuple[list[int], list[int]]:
-    """The rovers that one piece of the fence served, if they are a quorum, and that piece. A rover
+    """The rovers that the piece of the fence with a quorum served, and that piece. A rover
     counts as served if one of its listeners invites it, and lacks few relays in reach."""
     inviters = scenario.links(run, INVITATION * scenario.range_m, scenario.listeners)
     links = scenario.links(run, scenario.relay_range_m, scenario.fence)
@@ -260,7 +263,7 @@ def served(
         rovers = [it for it in scenario.rovers if it in steady and (it in cut) == side]
         sound = {it for it in piece if len(links[it] - piece) <= MOST_LACKING}
         rovers = [it for it in rovers if inviters[it] & sound]
-        if len(rovers) >= quorum:
+        if len(piece) >= quorum:
             return rovers, sorted(piece)
     return [], []
 

@@ -63,6 +63,7 @@ class Loss:
     healed_at: float = math.inf
     ended_in_a_crash: bool = False
     may_be_noticed: bool = True
+    kept_log: bool = False
 
 
 @dataclass
@@ -77,6 +78,8 @@ class Rover:
     # The runs during which it started with no files.
     started_empty_in: set[int] = field(default_factory=set)
     troubled_in: set[int] = field(default_factory=set)
+    # The runs for all of which it was dead or stopped.
+    off_in: set[int] = field(default_factory=set)
     unreached_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
     new_disks_in: set[int] = field(default_factory=set)
@@ -89,15 +92,16 @@ class Rover:
         return any(max(sent_in, first_loss) <= it <= told_in for it in self.restarted_in)
 
 
-def spare_disks(rovers: int) -> int:
-    return math.ceil(rovers / 20)
+def spare_disks(voters: int) -> int:
+    return math.ceil(voters / 20)
 
 
-def quorum_of(rovers: int) -> int:
-    return (rovers + spare_disks(rovers)) // 2 + 1
+def quorum_of(voters: int) -> int:
+    return (voters + spare_disks(voters)) // 2 + 1
 
 
-def rovers_of(record: Record) -> dict[int, Rover]:
+def rovers_and_fence(record: Record) -> tuple[dict[int, Rover], dict[int, Rover]]:
+    """Of a relay, only the faults are filled in."""
     rovers: dict[int, Rover] = defaultdict(Rover)
     offers: dict[int, Input] = {}
     for event in record.events:
@@ -113,13 +117,15 @@ def rovers_of(record: Record) -> dict[int, Rover]:
                 offers[event["offer"]].is_refused = True
             case "unnoticed":
                 rovers[event["station"]].losses[-1].may_be_noticed = False
+            case "log-kept":
+                rovers[event["station"]].losses[-1].kept_log = True
             case "unsettled":
                 offers[event["offer"]].last_sent_in = event["at"]["run"]
             case "fate" | "unanswered-fate" if event["offer"] in offers:
                 offers[event["offer"]].fates.append(event)
             case "fault" | "healed" if event["kind"] != "cut":
                 for station in event["stations"]:
-                    note_fault(rovers[station], event)
+                    note_fault(rovers[station], event, record.summary["slots_per_run"])
     for place, line in enumerate(record.history):
         if line["type"] == "ack":
             offers[line["offer"]].first_run = line["first_run"]
@@ -138,10 +144,11 @@ def rovers_of(record: Record) -> dict[int, Rover]:
         for since in chain(*rover.open_faults.values()):
             rover.troubled_in.update(range(since, record.summary["runs"]))
     ids = set(range(record.summary["stations"])) - set(record.summary.get("decoys", []))
-    return {it: rovers[it] for it in sorted(ids)}
+    fence = record.summary.get("voters", [])
+    return {it: rovers[it] for it in sorted(ids)}, {it: rovers[it] for it in fence}
 
 
-def note_fault(rover: Rover, event: Line) -> None:
+def note_fault(rover: Rover, event: Line, slots: int) -> None:
     run, kind = event["at"]["run"], event["kind"]
     is_healed = event["type"] == "healed"
     # Faults of one kind can overlap, as a pause does with a partition.
@@ -164,6 +171,8 @@ def note_fault(rover: Rover, event: Line) -> None:
     rover.troubled_in.update(range(since, run + 1))
     if kind == "disk":
         rover.first_bad_disk = min(rover.first_bad_disk, run)
+    else:
+        rover.off_in.update(range(since + 1, run + (event["at"]["slot"] >= slots)))
     if event.get("cause") == "partition":
         rover.unreached_in.update(range(since, run + 1))
     if kind in ("wipe", "rollback") and is_healed:

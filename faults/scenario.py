@@ -10,7 +10,7 @@ from itertools import cycle
 from pathlib import Path
 
 DISK_LOSSES = ("wipe", "rollback")
-# Only every 21st rover loses whole disks, which keeps within the 5% that the promises allow.
+# Only every 21st station loses whole disks, which keeps within the 5% that the promises allow.
 FRAGILE_EVERY = 21
 # The last runs have no fault and no new input: a lost input takes four to be counted.
 SETTLING_RUNS = 5
@@ -89,10 +89,11 @@ def is_fragile(station: int) -> bool:
 
 def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterator[Fault]:
     """Crashes and pauses of a share of the stations, lost disks, and cuts across the mesh. On a
-    fence, a relay at its centre also dies in every run, and once they all lose power."""
+    fence, a relay at its centre also dies in every run, and once they all lose power, and once their
+    stores. The rovers are then all off for a run, and most of them for two."""
     end = scenario.runs - SETTLING_RUNS
     for station in scenario.first_places:
-        loses_disks = is_fragile(station) and station in scenario.rovers
+        loses_disks = is_fragile(station)
         kinds = ("crash", *DISK_LOSSES) if loses_disks else ("crash", "pause")
         rate = 0.4 if loses_disks else share
         until = 1.0
@@ -109,6 +110,11 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         yield Fault(run + draw.random(), run + 1, "crash", [relay])
     if relays := sorted(scenario.fence - set(scenario.rovers)):
         yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)
+        yield Fault(
+            end // 3 + 0.9, end // 3 + 1, "wipe", [it for it in relays if not is_fragile(it)]
+        )
+        for rover in sorted(set(scenario.rovers) - scenario.fence):
+            yield Fault(end - 3.1, end - 1.1 - (rover % 4 == 0), "crash", [rover])
     # Only a relay that is down for a whole run must be named in its result.
     if guards := [it for it in relays if it not in scenario.listeners]:
         yield Fault(end - 0.5, end + 1.3, "crash", guards[:1])

@@ -17,7 +17,7 @@ from .notices import (
     judge_repeats,
 )
 from .orders import judge_orders
-from .record import Input, Record, Rover, quorum_of, rovers_of, spare_disks
+from .record import Input, Record, Rover, quorum_of, rovers_and_fence, spare_disks
 from .verdict import Decision, Verdict
 
 
@@ -40,7 +40,7 @@ def total(tallies: Collection[Tally]) -> Tally:
 
 
 def verify(record: Record) -> Verdict:
-    verdict, rovers = Verdict(), rovers_of(record)
+    verdict, (rovers, fence) = Verdict(), rovers_and_fence(record)
     decisions = judge_outcomes(record, rovers, verdict)
     judge_timing(record, rovers, verdict)
     judge_clones(record, verdict)
@@ -58,13 +58,17 @@ def verify(record: Record) -> Verdict:
             counted[run][station] = tally
         judge_deliveries(station, rover, memberships, record.summary["runs"], verdict)
     totals = {run: total(tallies.values()) for run, tallies in counted.items()}
+    judge_following(rovers, fence, decisions, verdict)
     judge_season(rovers, decisions, counted, verdict)
     for run, decision in decisions.items():
         members, result = rovers.keys() - decision.excluded, decision.result
         is_led = result["coordinator"] in members if members else result["coordinator"] is None
         verdict.require(is_led, "exact", None, run, "the coordinator is no member")
         # No client here sets a priority, so the sitting one stays, or else the lowest id wins.
-        if members and (followed := decisions.get(result["follows"])):
+        followed = decisions.get(result["follows"])
+        while followed and not followed.result["count"]:
+            followed = decisions.get(followed.result["follows"])
+        if members and followed:
             is_due = result["coordinator"] in (followed.result["coordinator"], min(members))
             verdict.require(is_due, "exact", None, run, "the wrong coordinator")
         verdict.require(result["count"] == len(members), "exact", None, run, "wrong count")
@@ -72,7 +76,7 @@ def verify(record: Record) -> Verdict:
         verdict.require(totals[run].can_be(result["sum"]), "exact", None, run, wrong_sum)
         verdict.figures["committed runs"] += 1
         verdict.figures["sums with no input in doubt"] += not totals[run].doubts
-    judge_progress(record, rovers, decisions, verdict)
+    judge_progress(record, rovers, fence, decisions, verdict)
     verdict.figures["runs"] = record.summary["runs"]
     return verdict
 
@@ -229,6 +233,34 @@ def judge_deliveries(
     verdict.require(total(parts).can_be(rover.counted[run]), "delivered", station, run, wrong)
 
 
+def judge_following(
+    rovers: dict[int, Rover],
+    fence: dict[int, Rover],
+    decisions: dict[int, Decision],
+    verdict: Verdict,
+) -> None:
+    """No committed run is undone, unless its voters have lost too many disks."""
+    voters = fence or rovers
+    spare = spare_disks(len(voters))
+    for run, decision in decisions.items():
+        follows = decision.result.get("follows", run)
+        for undone in (it for it in decisions if (follows is None or follows < it) and it < run):
+            losses = {
+                key: [loss for loss in it.losses if undone <= loss.run <= run and not loss.kept_log]
+                for key, it in (rovers | fence).items()
+            }
+            lost = {it for it in voters if losses[it]}
+            put_back = {key for key in lost if any(it.kind != "wipe" for it in losses[key])}
+            # Relays that know of their loss wait for one that has kept its disk.
+            is_gone = len(put_back) > spare or len(lost) >= quorum_of(len(voters))
+            # A rollback may go unnoticed, and then only the run's members are sure to be asked.
+            is_hidden = len(put_back) > (0 if fence else spare)
+            asked = rovers.keys() - (decision.excluded if is_hidden else set())
+            keepers = {it for it in asked if rovers[it].outcomes.get(undone) == "committed"}
+            is_excused = (is_gone if fence else len(lost) > spare) and all(map(losses.get, keepers))
+            verdict.require(is_excused, "season", None, run, f"undoes run {undone}")
+
+
 def judge_season(
     rovers: dict[int, Rover],
     decisions: dict[int, Decision],
@@ -241,18 +273,11 @@ def judge_season(
     for run in seasonal:
         result = decisions[run].result
         follows = result["follows"]
-        for undone in (it for it in seasonal if (follows is None or follows < it) and it < run):
-            lost = {
-                key for key, it in rovers.items() for loss in it.losses if undone <= loss.run <= run
-            }
-            put_back = {key for key in lost if any(it.kind != "wipe" for it in rovers[key].losses)}
-            # A rollback may go unnoticed, and then only the run's members are sure to be asked.
-            asked = counted[run] if len(put_back) > spare_disks(len(rovers)) else rovers
-            keepers = {it for it in asked if rovers[it].outcomes.get(undone) == "committed"}
-            is_excused = len(lost) > spare_disks(len(rovers)) and keepers <= lost
-            verdict.require(is_excused, "season", None, run, f"undoes run {undone}")
-        # A run that nobody told leaves tallies that nobody knows.
-        before = left.get(follows, dict.fromkeys(rovers))
+        # Runs that nobody told leave tallies that nobody knows, at the rovers that were on.
+        told = max((it for it in seasonal if follows is not None and it <= follows), default=None)
+        untold = range(0 if told is None else told + 1, 0 if follows is None else follows + 1)
+        on = (key for key, it in rovers.items() if not it.off_in.issuperset(untold))
+        before = left[told] | dict.fromkeys(on)
         left[run] = before | counted[run]
         tallies = [it for key, it in before.items() if key not in counted[run]]
         if None in tallies:
@@ -264,13 +289,26 @@ def judge_season(
 
 
 def judge_progress(
-    record: Record, rovers: dict[int, Rover], decisions: dict[int, Decision], verdict: Verdict
+    record: Record,
+    rovers: dict[int, Rover],
+    fence: dict[int, Rover],
+    decisions: dict[int, Decision],
+    verdict: Verdict,
 ) -> None:
     figures = verdict.figures
+    parts = {it["run"]: it["up"] for it in record.events if it["type"] == "relays"}
+    # The last commit that each fixed station was there for.
+    held = dict.fromkeys(fence, -1)
     last_commit: dict[int, int] = {}
     for event in sorted((it for it in record.events if it["type"] == "joined"), key=run_of):
         run = event["run"]
-        is_owed = can_commit(rovers, run, event["stations"])
+        if fence:
+            here = {it: (fence[it], held[it]) for it in parts[run]}
+            is_owed, has_places = fence_owes(rovers, len(fence), here, run, event["stations"])
+            if run in decisions or (is_owed and not event["stations"]):
+                held |= dict.fromkeys(here, run)
+        else:
+            is_owed = has_places = can_commit(rovers, run, event["stations"])
         for station in event["stations"]:
             rover = rovers[station]
             status = rover.outcomes.get(run)
@@ -285,7 +323,7 @@ def judge_progress(
             # A restart on a sound disk excuses nothing.
             new_disk = max((it for it in rover.new_disks_in if it <= run), default=None)
             has_recovered = new_disk is None or last_commit.get(station, new_disk) > new_disk
-            if has_recovered:
+            if has_recovered and has_places:
                 figures["memberships owed"] += 1
                 is_member = run in decisions and station not in decisions[run].excluded
                 figures["memberships made"] += is_member
@@ -314,6 +352,28 @@ def judge_progress(
         made, owed = figures[f"{what} made"], figures[f"{what} owed"]
         if made < 0.99 * owed or not decisions:
             verdict.breaches["progress"].append(f"{made} of {owed} {what}")
+
+
+def fence_owes(
+    rovers: dict[int, Rover],
+    voters: int,
+    here: dict[int, tuple[Rover, int]],
+    run: int,
+    served: list[int],
+) -> tuple[bool, bool]:
+    """Whether the voters that are `here`, each with its last commit, owe a commit, and members."""
+    sound, keepers, has_last_run = 0, 0, False
+    for relay, held in here.values():
+        since = [it for it in relay.losses if held <= it.run < run]
+        sound += not since or not any(it.may_be_noticed for it in relay.losses if it.run < run)
+        keepers += (is_keeper := all(it.kept_log for it in since))
+        has_last_run |= is_keeper and held == run - 1
+    for rover in (rovers[it] for it in served if rovers[it].outcomes.get(run - 1) == "committed"):
+        has_last_run |= all(it.run != run - 1 for it in rover.losses)
+    quorum = quorum_of(voters)
+    has_keeper = keepers > voters - quorum
+    are_all_here = len(here) == voters and (has_keeper or len(served) == len(rovers))
+    return (len(here) if has_last_run or are_all_here else sound) >= quorum, has_keeper
 
 
 def can_commit(rovers: dict[int, Rover], run: int, joined: list[int]) -> bool:

@@ -14,10 +14,11 @@ from .requests import Requests
 from .site import CARELESS, Machine, Site, notes_of
 
 Fault = AsyncIterator[None]
-OF_RELAYS = ("kill", "pause", "cut", "full-disk", "wipe", "restore")
-OF_ROVERS = (*OF_RELAYS, "kill", "sleep", "power-down", *LOG_LOSSES)
+OF_FENCES = ("kill", "pause", "full-disk", "wipe", "restore", "wipe-all")
+OF_RELAYS = ("kill", "pause", "cut", "full-disk", "wipe", "restore", *LOG_LOSSES)
+OF_ROVERS = (*OF_RELAYS[:6], "kill", "sleep", "power-down", *LOG_LOSSES)
 OF_GATEWAYS = ("kill", "kill", "pause", "cut", "full-disk", "restore", "wipe")
-# The promises allow one of so few rovers to lose its log between two commits.
+# The promises allow one of so few voters to lose both files between two commits.
 COMMITS_BETWEEN_LOSSES = 2
 
 
@@ -25,7 +26,8 @@ class Hazards:
     def __init__(self, site: Site, requests: Requests, spared: list[str]) -> None:
         self.site, self.requests, self.spared = site, requests, spared
         self.cuts: list[list[int]] = []
-        self.last_loss = 0.0
+        # For rovers and for relays, when one last came back with no log.
+        self.last_loss = {True: 0.0, False: 0.0}
         # How each rover that is off between runs sleeps, and until when.
         self.sleepers: dict[Machine, tuple[str, float]] = {}
 
@@ -33,7 +35,9 @@ class Hazards:
         site = self.site
         for target, share, strike in (
             ("rover", 0.35, self.strike_rover),
-            ("relay", 0.08, self.strike_relay),
+            ("relay", 0.16, self.strike_relay),
+            ("fence", 0.03, self.strike_fence),
+            ("shift", 0.04, self.change_shift),
             ("gateway", 0.15, self.strike_gateway),
             ("client", 0.4, self.strike_client),
             ("notes", 0.06, self.strike_notes),
@@ -59,17 +63,22 @@ class Hazards:
         # Most faults find a rover that has requests under way.
         recent = site.busy_rovers[-4:]
         machine = site.holders[draw.choice([*recent, draw.choice(site.rovers()).id])]
-        if kind in LOG_LOSSES:
-            last_commit = max(it.last_commit for it in site.machines)
-            is_due = last_commit >= self.last_loss + COMMITS_BETWEEN_LOSSES
-            if is_due and machine.carries_until < site.at and machine.id not in site.keep_logs:
-                self.last_loss = until
-            else:
-                kind = "wipe"
+        kind = self.bearable(machine, kind, until)
         if kind in ("sleep", "power-down"):
             self.sleepers[machine] = kind, site.at + draw.randrange(2, 7)
         else:
             await self.strike_station(machine, kind, until)
+
+    def bearable(self, machine: Machine, kind: str, until: float) -> str:
+        """That fault, or a wipe of the store alone if the promises cannot spare its log."""
+        site = self.site
+        if kind in LOG_LOSSES:
+            last_commit = max(it.last_commit for it in site.machines)
+            is_due = last_commit >= self.last_loss[machine.is_rover] + COMMITS_BETWEEN_LOSSES
+            if not is_due or machine.carries_until >= site.at or machine.id in site.keep_logs:
+                return "wipe"
+            self.last_loss[machine.is_rover] = until
+        return kind
 
     async def put_to_sleep(self) -> None:
         for machine, (kind, until) in self.sleepers.items():
@@ -78,7 +87,23 @@ class Hazards:
 
     async def strike_relay(self, draw: random.Random, until: float) -> None:
         if relays := [it for it in self.site.machines if not it.is_rover]:
-            await self.strike_station(draw.choice(relays), draw.choice(OF_RELAYS), until)
+            relay, kind = draw.choice(relays), draw.choice(OF_RELAYS)
+            await self.strike_station(relay, self.bearable(relay, kind, until), until)
+
+    async def strike_fence(self, draw: random.Random, until: float) -> None:
+        relays, kind = [it for it in self.site.machines if not it.is_rover], draw.choice(OF_FENCES)
+        for relay in relays[:1]:
+            kind = self.bearable(relay, kind, until)
+        for relay in relays:
+            await self.strike_station(relay, kind, min(until, self.site.at + 1))
+
+    async def change_shift(self, draw: random.Random, _until: float) -> None:
+        """All rovers go off for some runs, or all but a few."""
+        site, kind = self.site, draw.choice(("kill", "pause"))
+        rovers, until = site.rovers(), site.next_run + draw.randrange(1, 4)
+        for rover in draw.sample(rovers, len(rovers) - draw.choice((0, 0, 1, 3))):
+            if site.is_fenced:
+                await self.strike_station(rover, kind, until)
 
     async def strike_fleet(self, draw: random.Random, until: float) -> None:
         site, kind = self.site, draw.choice(("kill", "restore", "cut"))

@@ -31,6 +31,8 @@ class Readers:
             await self.read_runs(machine, first)
         status = await machine.station.insist("/v1/status")
         told = {it: status.get(it) for it in STATUS}
+        if not machine.is_rover and status["last_commit"]:
+            machine.last_commit = status["last_commit"]["run"]
         self.site.epochs.add((status["last_commit"] or {"epoch": 0})["epoch"])
         self.site.note("status", machine=machine.name, station=machine.id, **told)
 
@@ -48,7 +50,7 @@ class Readers:
                 site.note("report", **report | about)
             if report["status"] == "committed":
                 machine.last_commit = max(machine.last_commit, run)
-        for run in reports.keys() - range(last + 1):
+        for run in (it for it in reports if it > last):
             site.note("report", **reports[run] | about)
         if machine.last_commit == last and "rows" in (rows := await station.insist("/v1/rows")):
             site.note("rows", **about, **rows)

@@ -41,6 +41,10 @@ class Record:
         return self.of_type["season"][0]
 
     @cached_property
+    def relays(self) -> set[str]:
+        return {it["machine"] for it in self.of_type["on"] if not it["is_rover"]}
+
+    @cached_property
     def answers(self) -> dict[str, list[Line]]:
         return grouped(self.of_type["answer"], "key")
 

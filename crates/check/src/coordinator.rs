@@ -59,6 +59,11 @@ fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
             before = facts.decisions.range(..earlier).next_back().map(|it| *it.0);
             continue;
         };
+        // A run with no members leaves the coordinator in place.
+        if decision.result["count"] == 0 && facts.season_start(run) < earlier {
+            before = facts.followed(earlier).filter(|&it| it < earlier);
+            continue;
+        }
         if decision.result["coordinator"] != station {
             break;
         }

@@ -6,7 +6,9 @@ use serde_json::Value;
 
 use crate::facts::{Decision, Facts, TALLY};
 use crate::ledger::{Ledger, Span};
-use crate::{AlgorithmState, ClockReading, Report, Rule, Run, StationId, disks_tolerated, quorum_of};
+use crate::{
+    AlgorithmState, ClockReading, Report, Rule, Run, StationId, disks_tolerated, quorum_of,
+};
 
 /// The tally of a rover after a run has been undone.
 const ANY_TALLY: Span = Span {

@@ -49,8 +49,7 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     late = [it for it in record.epochs if first_run <= it < change["began"]]
     is_in_time = not late or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
-    is_fenced = any(not it["is_rover"] for it in record.of_type["on"])
-    if change["kind"] == "stolen" and is_fenced and not change.get("has_waited"):
+    if change["kind"] == "stolen" and record.relays and not change.get("has_waited"):
         before = [it for it in range(math.ceil(change["at"]), first_run) if not record.rests_in(it)]
         verdict.require(len(before) <= 2, "in-force", via, first_run, f"slow: {change}")
 

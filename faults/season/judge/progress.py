@@ -3,8 +3,9 @@
 import math
 
 from ...log import Line
+from ...record import quorum_of
 from ...verdict import Verdict
-from ..record import STORE_LOSSES, Record, epoch_of, id_of
+from ..record import LOG_LOSSES, STORE_LOSSES, Record, epoch_of, id_of
 
 
 def judge_progress(record: Record, verdict: Verdict) -> None:
@@ -17,7 +18,7 @@ def judge_progress(record: Record, verdict: Verdict) -> None:
     for run, machine in owed:
         if machine not in record.commits.get(run, ()):
             missed.append((id_of(machine), run, "did not commit"))
-        elif id_of(machine) not in record.members.get(run, ()) and run not in record.season_starts:
+        elif id_of(machine) not in record.members.get(run, ()) and has_places(record, run):
             missed.append((id_of(machine), run, "is excluded"))
     is_enough = 100 * (len(owed) - len(missed)) >= record.settings["min_progress"] * len(owed)
     for it in missed:
@@ -28,7 +29,8 @@ def judge_progress(record: Record, verdict: Verdict) -> None:
 
 
 def owed_in(record: Record, run: int) -> set[str]:
-    """The sound rovers, if they are a quorum of each recent roster, and one relay at most is not."""
+    """The sound rovers, if one relay at most is away and enough can vote. With no fence they must be a
+    quorum of each recent roster."""
     faults = [it for it in record.faults if hinders(record, it, run)]
     unsound = {it.get("machine") for it in faults}
     sound = {it["machine"] for it in record.of_type["on"] if it["at"] <= run}
@@ -39,10 +41,24 @@ def owed_in(record: Record, run: int) -> set[str]:
         sound -= {it for it in earlier if id_of(it) == change["station"]}
         if run <= change["began"] + 1:
             unsound |= change["hardware"].keys()
-    relays = {it["machine"] for it in record.of_type["on"] if not it["is_rover"]}
-    if any(it["target"] == "fleet" for it in faults) or len(relays & unsound) > 1:
+    relays = record.relays
+    # A relay with a full disk still serves its cells.
+    full = {it["machine"] for it in faults if it["kind"] == "full-disk"} & relays
+    away = relays & unsound - (
+        full - {it.get("machine") for it in faults if it["kind"] != "full-disk"}
+    )
+    if any(it["target"] == "fleet" for it in faults) or len(away) > 1:
         return set()
-    sound = {it for it in sound - unsound - relays if has_joined(record, it, run)}
+    here = sound - unsound - relays
+    sound = {it for it in here if has_joined(record, it, run)}
+    if relays:
+        # No later commit than the one at hand can be missing.
+        holders = record.commits.get(run - 1, set()) & here
+        is_newest = bool(holders) or (run - 1 in record.epochs and has_keeper(record, run))
+        has_all_rovers = here >= set(record.roster(run).values())
+        is_newest |= not relays & unsound and (has_keeper(record, run) or has_all_rovers)
+        behind = set() if is_newest else lost_disks(record, run, STORE_LOSSES)
+        return sound if len(relays & unsound | behind) <= spare_relays(record) else set()
     statuses = record.of_type["status"]
     commits = [it["last_commit"] for it in statuses if it["last_commit"] and it["at"] <= run]
     voters = sorted(commits, key=lambda it: it["run"])[-1:]
@@ -53,6 +69,35 @@ def owed_in(record: Record, run: int) -> set[str]:
     return sound if all(len(it & sound) >= quorum for it in rosters) else set()
 
 
+def has_places(record: Record, run: int) -> bool:
+    return run not in record.season_starts and (not record.relays or has_keeper(record, run))
+
+
+def spare_relays(record: Record) -> int:
+    """How many a quorum can do without. No later fence is smaller than the first."""
+    first = sum(epoch_of(it) == 0 for it in record.relays)
+    return first - quorum_of(first)
+
+
+def lost_disks(record: Record, run: int, kinds: tuple[str, ...]) -> set[str]:
+    """The relays that have had such a fault, and have not been there for a commit since."""
+    faults = (it for it in record.faults if it["kind"] in kinds and it["at"] <= run)
+    return {
+        it["machine"]
+        for it in faults
+        if it.get("machine") in record.relays
+        and not any(
+            it["until"] <= since < run and is_whole(record, it["machine"], since)
+            for since in record.epochs
+        )
+    }
+
+
+def has_keeper(record: Record, run: int) -> bool:
+    """Whether some relay must still have the last commit. Otherwise a run may go to fetching it."""
+    return len(lost_disks(record, run, LOG_LOSSES)) <= spare_relays(record)
+
+
 def hinders(record: Record, fault: Line, run: int) -> bool:
     """A fault that ends between two runs costs neither, unless it takes the store or an epoch."""
     if fault["target"] not in ("station", "fleet") or fault["at"] >= run + 1:
@@ -60,6 +105,7 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
     has_lost_store = fault["kind"] in STORE_LOSSES
     if has_lost_store and fault["machine"] in record.roster(run).values():
         return not has_committed(record, fault["machine"], fault["until"], run)
+    has_lost_store &= fault.get("machine") not in record.relays
     return bool(run < fault["until"] + has_lost_store) or lacks_epoch(record, fault, run)
 
 

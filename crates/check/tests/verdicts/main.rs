@@ -1,6 +1,7 @@
 //! Small histories with one flaw each, beside the sound history that they differ from.
 
 mod epochs;
+mod fences;
 mod folders;
 mod lapses;
 mod story;

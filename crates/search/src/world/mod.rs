@@ -188,7 +188,8 @@ impl<D: Drive> World<D> {
                 && rovers_lost <= disks_tolerated(self.rovers.len());
         }
         let since = self.committed.last().map_or(-1, |&it| it as i64);
-        let is_put_back = |&id: &StationId| self.dossiers[usize::from(id)].put_back_in >= Some(since);
+        let is_put_back =
+            |&id: &StationId| self.dossiers[usize::from(id)].put_back_in >= Some(since);
         lost(&self.relays, since) <= disks_tolerated(self.relays.len())
             || is_wipe && rovers_lost == 0 && !self.relays.iter().any(is_put_back)
     }
