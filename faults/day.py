@@ -31,6 +31,8 @@ class Day:
         count = round(LATE_SHIFT * len(rovers))
         self.late, self.early = rovers[:count], rovers[count:]
         self.eighth = [scenario.runs * it // 8 for it in range(9)]
+        # The run that was under way, or next, when each change had been handed over.
+        self.given: list[int] = []
         self.relays = sorted(scenario.fence - set(rovers))
 
     def shifts(self) -> Iterator[Fault]:
@@ -93,6 +95,7 @@ def play_day(args: Namespace) -> Verdict:
             while cluster.poll() is None:
                 via = played / f"fleet/station-{vias[(tries := tries + 1) % len(vias)]}"
                 if not run("fleet", verb, played / "fleet", *named, "--via", via).returncode:
+                    day.given.append(len(joined_in(played)))
                     break
                 time.sleep(0.2)
     verdict.require(cluster.returncode == 0, "stays-up", None, 0, "`cluster` failed")
@@ -123,5 +126,6 @@ def judge_day(day: Day, played: Path, report: Line, verdict: Verdict) -> None:
     verdict.require(is_tested, "tested", None, 0, f"too few of {on} commits were owed")
     epochs = [it["run"] for it in log.read(played / "events.jsonl") if it["type"] == "epoch"]
     verdict.require(len(epochs) == 3, "in-force", None, 0, f"changes began in runs {epochs}")
-    for (after, words), began in zip(day.changes(), epochs, strict=False):
-        verdict.figures[f"runs until `{words[0]}` was in force"] = began - after
+    for (_, (verb, *_)), given, began in zip(day.changes(), day.given, epochs, strict=False):
+        verdict.figures[f"runs until `{verb}` was in force"] = began - given
+        verdict.require(verb != "stolen" or began <= given + 3, "in-force", None, began, "too slow")

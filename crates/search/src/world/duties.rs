@@ -55,7 +55,7 @@ impl<D: Drive> World<D> {
 
     /// With no fence, added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
     fn has_a_quorum_voted(&self) -> bool {
-        if !self.relays.is_empty() {
+        if self.does_fence_vote() {
             let votes = (self.relays.iter()).filter(|it| self.duties.voters.contains(it));
             return votes.count() >= quorum_of(self.relays.len());
         }

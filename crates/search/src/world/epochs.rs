@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent};
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
 use quiet_mesh_sim::Power;
+use quiet_mesh_sim::player::fixed_voters;
 
 use super::{Heir, World};
 use crate::Drive;
@@ -58,7 +59,7 @@ impl<D: Drive> World<D> {
     /// Whether each roster that may have the vote keeps a quorum without the rovers that are `gone`, as
     /// `provision` demands.
     pub(super) fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
-        if !self.relays.is_empty() {
+        if self.does_fence_vote() {
             return true;
         }
         let nodes = self.stations().filter_map(|it| self.sim.node(it));
@@ -136,7 +137,7 @@ impl<D: Drive> World<D> {
         self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
             run: first_run,
             rovers: self.rovers.iter().copied().collect(),
-            voters: self.relays.iter().copied().collect(),
+            voters: fixed_voters(&new),
             season,
             ..RecordedEpoch::default()
         }));

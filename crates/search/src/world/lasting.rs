@@ -28,7 +28,7 @@ impl<D: Drive> World<D> {
                 kinds[rng.random_range(0..3)].push(station);
             }
         }
-        if !self.relays.is_empty() && rng.random() {
+        if self.does_fence_vote() && rng.random() {
             let on = Vec::from_iter(self.rovers.choose_multiple(rng, 2).copied());
             let on = [&on[..rng.random_range(1..=on.len())], &ailing, &self.relays].concat();
             let off = without(&self.rovers, &on);

@@ -154,7 +154,11 @@ impl<D: Drive> World<D> {
 
     /// The stations of the fence, or else the rovers.
     pub fn voters(&self) -> &[StationId] {
-        [&self.relays, &self.rovers][usize::from(self.relays.is_empty())]
+        [&self.relays, &self.rovers][usize::from(!self.does_fence_vote())]
+    }
+
+    pub(crate) fn does_fence_vote(&self) -> bool {
+        self.sim.fleet().link().electorate().is_fixed
     }
 
     /// Every id on the roster.
@@ -181,7 +185,7 @@ impl<D: Drive> World<D> {
             ids.iter().filter(is_lost).count()
         };
         let rovers_lost = lost(&self.rovers, self.all_counted_in());
-        if self.relays.is_empty() {
+        if !self.does_fence_vote() {
             let roster_from = self.changes(|it| it.roles().to_vec()).pop();
             return self.rovers.contains(&station)
                 && Some(self.all_counted_in()) >= roster_from.map(|it| it as i64)

@@ -1,12 +1,12 @@
 //! Follows the epochs that an operator gives to a running fleet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent, RecordedFault};
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
 
-use super::{Backend, Epoch, Experiment, Player, RunAnswer, fixed_voters};
+use super::{Backend, Condition, Epoch, Experiment, Player, RunAnswer, fixed_voters, time_of};
 
 impl Epoch {
     pub(super) fn first(experiment: &Experiment) -> Arc<Self> {
@@ -36,23 +36,29 @@ impl<S: Backend> Player<'_, S> {
     }
 
     /// Finds the epoch of the latest `run`. Only one epoch can commit it, whoever has missed the
-    /// news, so that is the one. With no commit, it is that of most of the rovers that answered.
+    /// news, so that is the one. With no commit, it is that of most of the voters that are up.
     pub(super) fn follow_epoch(&mut self, run: Run, answers: &[(StationId, RunAnswer)]) {
         let stations = Vec::from_iter((0..).take(self.conditions.len()));
         let held = self.backend.epochs(&stations);
-        for (condition, held) in self.conditions.iter_mut().zip(&held) {
-            // A station changes over at the deadline before an epoch's first run.
-            if let Some(held) = held.as_ref().filter(|it| it.first_run <= run) {
-                condition.epoch = held.clone();
+        // A station changes over at a deadline, so its folder is best read before that.
+        let is_over = self.now >= time_of(run as f64 + 1.0, self.script.timing());
+        if !is_over || self.epochs_read_in != Some(run) {
+            self.epochs_read_in = Some(run).filter(|_| !is_over);
+            for (condition, held) in self.conditions.iter_mut().zip(&held) {
+                if let Some(held) = held.as_ref().filter(|it| it.first_run <= run) {
+                    condition.epoch = held.clone();
+                }
             }
         }
+        let has_committed =
+            |it: &&(_, RunAnswer)| it.1.outcome().is_some_and(|it| it.decision.is_some());
+        let committed = BTreeSet::from_iter(answers.iter().filter(has_committed).map(|it| it.0));
         let mut support = BTreeMap::new();
-        for (id, told) in answers {
-            let epoch = &self.conditions[usize::from(*id)].epoch;
-            let ((commits, rovers), _) =
+        for (id, Condition { epoch, .. }) in (0..).zip(&self.conditions).filter(|it| it.1.is_up()) {
+            let ((commits, up), _) =
                 (support.entry(epoch.fleet.epoch())).or_insert(((0, 0), epoch));
-            *commits += usize::from(told.outcome().is_some_and(|it| it.decision.is_some()));
-            *rovers += 1;
+            *commits += usize::from(committed.contains(&id));
+            *up += usize::from(epoch.fleet.may_vote(id));
         }
         let found = support.into_values().max_by_key(|it| it.0);
         // Those that have missed an epoch do not take the fleet back, unless they commit.

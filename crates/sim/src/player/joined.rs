@@ -16,10 +16,10 @@ pub(super) struct Moment {
     cuts: Vec<Vec<StationId>>,
 }
 
-/// The fixed stations that the judges take to have the vote. With no fence there are none.
+/// The fixed stations that have the vote. With no fence there are none.
 pub fn fixed_voters(fleet: &Fleet) -> BTreeSet<StationId> {
-    let fence = fleet.fence().into_iter();
-    (fence.flat_map(|it| &it.fence().stations).map(|it| it.id)).collect()
+    let link = fleet.link();
+    (link.voters().filter(|_| link.electorate().is_fixed)).collect()
 }
 
 impl<S: Backend> Player<'_, S> {
@@ -111,7 +111,9 @@ impl<S: Backend> Player<'_, S> {
         let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
         let voters = fixed_voters(self.fleet());
         let here = piece.relays.iter().filter(|it| voters.contains(it)).count();
-        let is_owed = here >= quorum_of(voters.len()) && self.fleet().plays(run) && !self.air_lost;
+        let has_quorum =
+            here >= quorum_of(voters.len()) || self.is_quorum(&piece.rovers) && voters.is_empty();
+        let is_owed = has_quorum && self.fleet().plays(run) && !self.air_lost;
         if is_owed { piece } else { Piece::default() }
     }
 

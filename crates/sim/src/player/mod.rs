@@ -60,6 +60,8 @@ pub struct Player<'a, S: Backend> {
     experiment: &'a Experiment,
     /// By the first run that the fleet played in each.
     epochs: BTreeMap<Run, Arc<Epoch>>,
+    /// The last run in which the stations' epochs were read before its deadline.
+    epochs_read_in: Option<Run>,
     backend: &'a mut S,
     history: History,
     observer: &'a dyn Observer,
@@ -113,6 +115,7 @@ impl<'a, S: Backend> Player<'a, S> {
             unasked: Vec::new(),
             was_any_pending: false,
             epochs: BTreeMap::from([(0, epoch)]),
+            epochs_read_in: None,
             experiment,
             backend,
             history,

@@ -167,6 +167,10 @@ impl Script {
         true
     }
 
+    pub fn timing(&self) -> &Timing {
+        &self.timing
+    }
+
     /// How many runs `time` is from the start.
     pub fn runs_until(&self, time: Time) -> f64 {
         match time {
