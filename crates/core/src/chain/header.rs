@@ -120,7 +120,11 @@ impl Epoch {
 
         // New stations may still be in their crates, so the vote moves only if it can then spare as many.
         let margin = |voters| self.margin(voters, counted.iter().copied());
-        let has_come = voters != own && margin(own) >= margin(voters);
+        // Fewer voters never can, and need three quarters of what they could spare.
+        let most = || self.margin(own, self.voters());
+        let has_come = voters != own
+            && (margin(own) >= margin(voters)
+                || own.quorum <= voters.quorum && 4 * margin(own) >= 3 * most());
         let header = Header {
             run,
             epoch: self.number,
@@ -178,20 +182,24 @@ impl Epoch {
             Disk::Copied => false,
         };
 
-        // Or unless nobody is left to hold one. Any commit that was told is on a rover's disk, and any other
-        // on a fixed station's unless a whole quorum is in doubt.
+        // Or unless nobody is left to hold one. A fixed station has the last commit unless a whole quorum is in
+        // doubt, and a rover has the last that was told.
         let are_all_rovers_here = rovers.clone().count() == self.ids().count();
-        let (mut are_all_here, mut has_witness) = (true, true);
+        let (mut are_all_here, mut has_witness) = (true, voters.is_fixed);
         for voters in [voters].into_iter().chain(joining).filter(|it| it.is_fixed) {
             let all = self.fixed.iter().filter(|it| it.1.includes(voters.epoch));
             let here = fixed.clone().filter(|it| self.is_among(voters, it.id));
             are_all_here &= here.clone().count() == all.count();
             has_witness &= here.filter(|it| !is_sure(it)).count() < voters.quorum.into();
         }
-        let is_known =
-            are_all_rovers_here || voters.is_fixed && are_all_here && (has_witness || is_newest(0));
+        let is_known = match has_witness {
+            true => are_all_here,
+            false => are_all_rovers_here,
+        };
+        // With all here, no copy's original has a quorum elsewhere. A forced change gives up what copies lack.
+        let may_be_newest = || is_newest(0) || version.is_some_and(|it| !it.is_current);
         let counts = |it: &&Entrant| match it.disk {
-            Disk::Copied => is_known && are_all_here,
+            Disk::Copied => are_all_here && (is_known || voters.is_fixed && may_be_newest()),
             _ => is_known || is_sure(it),
         };
         own.clone().filter(counts).map(|it| it.id).collect()

@@ -72,7 +72,7 @@ impl Node {
         let (as_voter, as_rover) = (carrier.takes_voters_entry(), carrier.takes_own_entry());
         if (as_voter || as_rover) && self.endorsed.try_open(run, calendar, &mut account.saver) {
             if as_voter && !account.saver.holds_up(Record::Endorsed) {
-                carrier.enter_as_voter(account.voter.disk(run));
+                carrier.enter_as_voter(account.voter.disk(self.fleet.link(), run));
             }
             if as_rover && let Some((entry, bundle)) = account.enter(run) {
                 carrier.enter(entry, bundle);

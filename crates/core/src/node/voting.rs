@@ -2,14 +2,14 @@
 
 use super::Node;
 use crate::chain::Disk;
-use crate::storage::voter::Voter;
-use crate::{Run, Store, StoreError, Time};
+use crate::storage::voter::{Loss, Voter};
+use crate::{Store, StoreError, Time};
 
 impl Node {
     /// What a fixed station's next entry will say of its disk. It is sound again once it has saved a proposal.
     pub fn voters_disk(&self) -> Option<Disk> {
         let next_run = self.now.map_or(0, Time::next_run);
-        (self.fleet.index_of(self.id)).map(|_| self.account.voter.disk(next_run))
+        (self.fleet.index_of(self.id)).map(|_| self.account.voter.disk(self.fleet.link(), next_run))
     }
 
     /// Says that a store which had no [`first_replica`](crate::first_replica) at this start has lost none.
@@ -50,7 +50,7 @@ impl Node {
         store: &dyn Store,
         has_run: bool,
     ) -> Result<(), StoreError> {
-        let (until, carrier) = (self.first_run_unplayed(), self.carrier.as_mut());
+        let (until, carrier) = (self.latest_vote(), self.carrier.as_mut());
         self.account.voter = Voter::load(store, (has_run, until), |it| carrier?.hold_replica(it))?;
         if self.fleet.index_of(self.id).is_some() {
             self.account.voter.note_loss(&mut self.account.saver);
@@ -62,13 +62,14 @@ impl Node {
     pub(super) fn pass_on_replica(&mut self, replica: Option<&[u8]>) {
         if let Some(bytes) = replica {
             let header = self.carrier.as_mut().and_then(|it| it.hold_replica(bytes));
-            let until = self.first_run_unplayed();
+            let until = self.latest_vote();
             self.account.voter.note_held(header, until);
         }
     }
 
-    /// Keys move on with each run, and outlive the store.
-    fn first_run_unplayed(&self) -> Run {
-        self.keys.run() - self.keys.run() % self.fleet.rest() + 1
+    /// A bound on any that it has cast. Keys move on with each run, and outlive the store.
+    fn latest_vote(&self) -> Loss {
+        let run = self.keys.run();
+        (self.fleet.epoch(), run - run % self.fleet.rest() + 1)
     }
 }

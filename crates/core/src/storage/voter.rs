@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Disk, Header};
+use crate::chain::{Disk, Epoch, Header};
 use crate::storage::saver::Saver;
 use crate::storage::store::{encode, load};
 use crate::{Fleet, Record, Run, Store, StoreError, Write};
@@ -17,16 +17,18 @@ use crate::{Fleet, Record, Run, Store, StoreError, Write};
 enum Kept {
     /// The station has never voted.
     Blank,
-    /// It has lost what it voted for, which was in runs before this one.
-    Behind(Run),
+    /// It has lost what it voted for, which was in no later epoch than this, and before this run.
+    Behind(Loss),
     /// The sealed bytes, and zeros.
     Held(Vec<u8>, Vec<u8>),
 }
 
+pub(crate) type Loss = (u32, Run);
+
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Voter {
     /// As in [`Kept::Behind`].
-    behind: Option<Run>,
+    behind: Option<Loss>,
     /// Its original may be voting.
     pub is_copy: bool,
     /// The run of the newest snapshot that it has saved.
@@ -42,10 +44,10 @@ pub fn first_replica(store: &dyn Store) -> Result<Write, StoreError> {
 }
 
 impl Voter {
-    /// Has the carrier `hold` what the store has. If that is lost, the station has voted in no run from `until` on.
+    /// Has the carrier `hold` what the store has. If that is gone, so are its votes `until` this start.
     pub fn load(
         store: &dyn Store,
-        (has_run, until): (bool, Run),
+        (has_run, until): (bool, Loss),
         hold: impl FnOnce(&[u8]) -> Option<Header>,
     ) -> Result<Self, StoreError> {
         let mut voter = Voter::default();
@@ -59,7 +61,7 @@ impl Voter {
     }
 
     /// Takes the `header` that a new carrier has read from the replica. With none, that is as good as lost.
-    pub fn note_held(&mut self, header: Option<Header>, until: Run) {
+    pub fn note_held(&mut self, header: Option<Header>, until: Loss) {
         match header {
             Some(header) => self.newest = self.newest.max(Some(header.run)),
             None => self.behind = self.behind.or(Some(until)),
@@ -78,13 +80,13 @@ impl Voter {
         saver.save_record_later(encode(Record::Replica, &Kept::Blank));
     }
 
-    /// What its entry in `run` says.
-    pub fn disk(&self, run: Run) -> Disk {
+    /// What its entry in `run` says. No vote from before the floor of its `epoch` still matters.
+    pub fn disk(&self, epoch: &Epoch, run: Run) -> Disk {
         let idle = |until| run.saturating_sub(until).try_into().unwrap_or(u16::MAX);
         match self.behind {
             _ if self.is_copy => Disk::Copied,
-            Some(until) => Disk::Behind(idle(until)),
-            None => Disk::Sound,
+            Some((lost_in, until)) if lost_in >= epoch.floor.epoch => Disk::Behind(idle(until)),
+            _ => Disk::Sound,
         }
     }
 

@@ -1,6 +1,8 @@
-//! The rules for relays that vote. A step is a whole phase of a run, and a snapshot is only its ancestry.
+//! Relays that vote by [`Epoch::draft`]. A step is a whole phase of a run, and a snapshot is only its header and
+//! its ancestry. A control misleads the rules, as a station that broke one would.
 
-use quiet_mesh_core::quorum_of;
+use quiet_mesh_core::Role;
+use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Gap, Header};
 
 use crate::story::Breach::{self, *};
 use crate::story::Broken::{self, *};
@@ -20,8 +22,7 @@ pub struct Snapshot {
     ancestry: Ids,
     /// Those that a forced change among them has listed as undone.
     pub undoes: Ids,
-    pub voters: Set,
-    pub joining: Option<Set>,
+    pub header: Header,
     pub members: Set,
     /// The last that stepped the algorithms' state, and how many steps the state that it encloses lacks.
     last_step: Ids,
@@ -59,6 +60,8 @@ pub struct Fleet {
     pub rovers: Vec<Rover>,
     /// No station knows these.
     pub committed: Ids,
+    /// Those that any rover has heard of, if all of a roster's rovers may come.
+    told: Ids,
     pub breach: Option<Breach>,
 }
 
@@ -82,6 +85,8 @@ pub struct Delivered {
 /// Each run has two ids for the first voters' proposals, and then two for the forced voters'.
 const FORCED: Ids = 0xCCCC_CCCC_CCCC_CCCC;
 
+const FORCED_EPOCH: u32 = 2;
+
 fn ids_before(run: u8) -> Ids {
     (1 << (4 * run)) - 1
 }
@@ -91,16 +96,40 @@ impl Bounds {
         self.broken == Some(rule)
     }
 
-    pub fn quorum(&self, voters: Set) -> u32 {
-        match self.breaks(NoSpareDisk) {
-            true => voters.count_ones() / 2 + 1,
-            false => quorum_of(voters.count_ones() as usize) as u32,
+    /// The first, that of the ordinary change, or the forced one. Relays have the ids from 0, and rovers from 8.
+    pub fn epoch(&self, number: u32) -> Epoch {
+        let is_rover =
+            |id: u8| id >= 8 && self.rovers >> (id - 8) & 1 == 1 || id == 15 && self.has_absentee;
+        let roles = Vec::from_iter((0..16).map(|id| {
+            if is_rover(id) {
+                Role::Rover
+            } else {
+                Role::Relay
+            }
+        }));
+        let rovers = Epoch::first(0, &roles, 1);
+        let mut epoch = rovers.clone().fenced(each(self.relays).map(|it| it as u16));
+        let voters = [
+            self.voters,
+            self.next_voters.unwrap_or(self.voters),
+            self.relays & !self.doomed,
+        ];
+        for (id, membership) in &mut epoch.fixed {
+            let out = (0..=number).filter(|&it| voters[it as usize] >> *id & 1 == 0);
+            membership.gap = out.fold(Gap::default(), |gap, it| gap.and(it, it + 1));
         }
-    }
-
-    fn is_quorum(&self, of: &Snapshot, relays: Set) -> bool {
-        let mut all = [of.voters].into_iter().chain(of.joining);
-        all.all(|voters| (voters & relays).count_ones() >= self.quorum(voters))
+        epoch.floor = if self.is_converted && !self.breaks(FirstNeedsNoRoverQuorum) {
+            rovers.floor
+        } else {
+            epoch.electorate()
+        };
+        epoch.number = number;
+        if number == FORCED_EPOCH {
+            epoch.floor = epoch.electorate();
+        } else if self.breaks(NoSpareDisk) {
+            epoch.floor.quorum = self.voters.count_ones() as u16 / 2 + 1;
+        }
+        epoch
     }
 
     /// The greater is the newer.
@@ -110,11 +139,6 @@ impl Bounds {
 
     fn newest(&self, all: impl Iterator<Item = Option<Snapshot>>) -> Option<Snapshot> {
         all.max_by_key(|&it| self.version(it)).flatten()
-    }
-
-    /// No rover's disk is lost here, so their quorum needs none to spare.
-    fn is_most_rovers(&self, rovers: Set) -> bool {
-        2 * rovers.count_ones() > self.rovers.count_ones()
     }
 }
 
@@ -127,8 +151,14 @@ impl Fleet {
             is_forced: false,
             ancestry: 1,
             undoes: 0,
-            voters: bounds.voters,
-            joining: None,
+            header: Header {
+                run: 0,
+                epoch: 0,
+                season: 0,
+                voters: bounds.epoch(0).floor,
+                joining: None,
+                command: None,
+            },
             members: bounds.rovers,
             last_step: 1,
             unsettled: 1,
@@ -155,6 +185,7 @@ impl Fleet {
             relays: each(bounds.relays).map(|_| relay).collect(),
             rovers: each(bounds.rovers).map(rover).collect(),
             committed: 1,
+            told: 1,
             breach: None,
         }
     }
@@ -181,69 +212,112 @@ impl Fleet {
             .for_each(|it| it.has_unsaved_outcome = false);
     }
 
-    /// The snapshot that the relays' entries ask for, and then any that rovers hand in.
-    fn bases(&self, bounds: &Bounds, gathered: Gathered, is_forced: bool) -> Vec<Option<Snapshot>> {
-        let named = each(gathered.relays).map(|it| self.relays[it].snapshot);
-        let relays = match bounds.breaks(BuildsOnOlderSnapshot) {
-            true => named.min_by_key(|&it| bounds.version(it)).flatten(),
-            false => bounds.newest(named),
-        };
-        let handed = each(gathered.rovers).map(|it| self.rovers[it].snapshot);
-        let handed = handed.filter(|it| it.is_none_or(|it| is_forced || !it.is_forced));
-        let either = bounds.newest(handed.chain([relays]));
-        if bounds.is_converted && relays.is_none() {
-            let is_enough =
-                bounds.is_most_rovers(gathered.rovers) || bounds.breaks(FirstNeedsNoRoverQuorum);
-            return Vec::from_iter(is_enough.then_some(either));
-        }
-        // A rover's snapshot may name other voters, so it is taken only if relays that have lost theirs get nowhere.
-        let is_recovery = gathered.relays & self.those(|it| it.behind_until.is_some()) != 0;
-        let fallback = (is_recovery || bounds.breaks(RoversAlwaysHandIn)).then_some(either);
-        [relays].into_iter().chain(fallback).collect()
-    }
-
     /// The `nth` proposal of the run, if these entries are enough for one.
     pub fn draft(&self, bounds: &Bounds, gathered: Gathered, nth: usize) -> Option<Snapshot> {
         // The forced configuration has other keys.
         let is_forced = gathered.relays & self.those(|it| it.is_forced) != 0;
         if self.those(|it| it.is_forced == is_forced) & gathered.relays != gathered.relays
-            || bounds.breaks(RoversVote) && !bounds.is_most_rovers(gathered.rovers)
+            || bounds.breaks(RoversVote) && gathered.rovers == 0
             || bounds.breaks(LongProposalIsRefused) && gathered.rovers == bounds.rovers
         {
             return None;
         }
         let id = 1 << (4 * usize::from(self.run) + 2 * usize::from(is_forced) + nth);
-        let mut bases = self.bases(bounds, gathered, is_forced).into_iter();
-        bases.find_map(|base| self.draft_on(bounds, gathered, base, id))
+        let epoch = bounds.epoch(if is_forced {
+            FORCED_EPOCH
+        } else {
+            gathered.has_change.into()
+        });
+        let named = each(gathered.relays).map(|it| self.relays[it].snapshot);
+        let relays = match bounds.breaks(BuildsOnOlderSnapshot) {
+            true => named.min_by_key(|&it| bounds.version(it)).flatten(),
+            false => bounds.newest(named),
+        };
+        let (mut header, takes_from_rovers) = self.ask(bounds, &epoch, gathered, relays);
+        let mut base = relays;
+        if takes_from_rovers || header.is_none() && bounds.breaks(RoversAlwaysHandIn) {
+            let handed = each(gathered.rovers).map(|it| self.rovers[it].snapshot);
+            let handed = handed.filter(|it| it.is_none_or(|it| is_forced || !it.is_forced));
+            base = bounds.newest(handed.chain([relays]));
+            header = self.ask(bounds, &epoch, gathered, base).0;
+        }
+        self.lay(bounds, gathered, (base, header?), id)
     }
 
-    fn draft_on(
+    /// What the rules say of a proposal on `base`, and whether a rover may hand in a newer one.
+    fn ask(
+        &self,
+        bounds: &Bounds,
+        epoch: &Epoch,
+        gathered: Gathered,
+        base: Option<Snapshot>,
+    ) -> (Option<Header>, bool) {
+        let misread = |mut it: Header| {
+            if bounds.breaks(ForcedDoesNotOutrank) {
+                it.epoch = it.epoch.max(epoch.floor.epoch);
+            }
+            if bounds.breaks(NoJointStep) || bounds.breaks(FirstNeedsNoRoverQuorum) {
+                it.voters = epoch.electorate();
+            }
+            it
+        };
+        let version = |it: Option<Snapshot>| it.map(|it| epoch.version(&misread(it.header)));
+        let is_trusted = bounds.breaks(BehindCounts)
+            || bounds.breaks(AllHereAlwaysCounts) && gathered.relays == bounds.relays;
+        let relay = |id: usize| {
+            let it = &self.relays[id];
+            let idle = |until: u8| self.run.saturating_sub(until + 1).into();
+            Entrant {
+                id: id as u16,
+                snapshot: version(if bounds.breaks(BuildsOnOlderSnapshot) {
+                    base
+                } else {
+                    it.snapshot
+                }),
+                has_committed: it.knows_commit || bounds.breaks(VoteMovesUncommitted),
+                disk: (it.behind_until.filter(|_| !is_trusted))
+                    .map_or(Disk::Sound, |it| Disk::Behind(idle(it))),
+            }
+        };
+        // A rover of the forced epoch opens no frame of another.
+        let held = |id: usize| (id, self.rovers[id].snapshot);
+        let rovers = each(gathered.rovers)
+            .map(held)
+            .filter(|it| it.1.is_none_or(|it| it.header.epoch <= epoch.number));
+        let rover = |(id, snapshot): (usize, Option<Snapshot>)| Entrant {
+            id: 8 + id as u16,
+            snapshot: version(snapshot),
+            has_committed: snapshot.is_some_and(|it| self.has_committed(&it)),
+            disk: Disk::Sound,
+        };
+        let (fixed, rovers) = (
+            Vec::from_iter(each(gathered.relays).map(relay)),
+            Vec::from_iter(rovers.map(rover)),
+        );
+        let (entrants, base) = (
+            Entrants {
+                fixed: &fixed,
+                rovers: &rovers,
+            },
+            base.map(|it| misread(it.header)),
+        );
+        let (run, base) = (self.run.into(), base.as_ref());
+        (
+            epoch.draft(run, base, entrants),
+            epoch.takes_from_rovers(run, base, entrants),
+        )
+    }
+
+    fn lay(
         &self,
         bounds: &Bounds,
         gathered: Gathered,
-        base: Option<Snapshot>,
+        (base, header): (Option<Snapshot>, Header),
         id: Ids,
     ) -> Option<Snapshot> {
         let is_forced = id & FORCED != 0;
         let is_forcing = is_forced && base.is_none_or(|it| !it.is_forced);
         let holders = gathered.relays & self.those(|it| it.snapshot == base);
-        let is_committed =
-            holders & self.those(|it| it.knows_commit) != 0 || bounds.breaks(VoteMovesUncommitted);
-        let (mut voters, mut joining) = match base.map(|it| (it.voters, it.joining)) {
-            _ if is_forcing => (bounds.relays & !bounds.doomed, None),
-            Some((_, Some(joining))) if is_committed => (joining, None),
-            Some(both) => both,
-            None => (bounds.voters, None),
-        };
-        if let Some(next) = bounds
-            .next_voters
-            .filter(|_| gathered.has_change && !is_forced)
-        {
-            match bounds.breaks(NoJointStep) {
-                true => voters = next,
-                false => joining = joining.or((voters != next).then_some(next)),
-            }
-        }
 
         // Relays cannot work out a state. Without one the proposal repeats its base, for the rovers to do so.
         let step = base.map_or(0, |it| it.last_step);
@@ -268,39 +342,13 @@ impl Fleet {
             is_forced,
             ancestry: id | base.map_or(0, |it| it.ancestry),
             undoes: base.map_or(0, |it| it.undoes) | if lists { since_base } else { 0 },
-            voters,
-            joining,
+            header,
             members,
             last_step: if steps { id } else { step },
             unsettled: if has_state { 0 } else { lacked } + u8::from(steps),
             is_recovered: holders == 0,
         };
-        let counted = match is_forcing {
-            true => gathered.relays,
-            false => self.counted(bounds, gathered.relays, base, &proposal),
-        };
-        let is_stuck = is_carried && bounds.breaks(SnapshotIsNotCarried);
-        (bounds.is_quorum(&proposal, counted) && !is_stuck).then_some(proposal)
-    }
-
-    /// Those of the `entrants` whose word shows that nothing has committed since `base`.
-    fn counted(
-        &self,
-        bounds: &Bounds,
-        entrants: Set,
-        base: Option<Snapshot>,
-        proposal: &Snapshot,
-    ) -> Set {
-        let behind = self.those(|it| it.behind_until > base.map(|it| it.run));
-        // With all here, one that has kept its disk has the last commit, unless a whole quorum is behind.
-        let mut electorates = [proposal.voters].into_iter().chain(proposal.joining);
-        let has_witness = electorates.all(|it| (it & behind).count_ones() < bounds.quorum(it));
-        let are_all_here = (proposal.voters | proposal.joining.unwrap_or(0)) & !entrants == 0
-            && (has_witness || bounds.breaks(AllHereAlwaysCounts));
-        match are_all_here || bounds.breaks(BehindCounts) {
-            true => entrants,
-            false => entrants & !behind,
-        }
+        (!is_carried || !bounds.breaks(SnapshotIsNotCarried)).then_some(proposal)
     }
 
     /// Notes the entries, and judges the state that the `proposal` was given.
@@ -331,7 +379,8 @@ impl Fleet {
                     .is_none_or(|it| it.run < proposal.run || it.is_forced != proposal.is_forced)
         };
         let savers = to.savers & self.those(takes);
-        let commits = bounds.is_quorum(&proposal, savers);
+        let epoch = bounds.epoch(proposal.header.epoch);
+        let commits = (proposal.header).is_quorum(&epoch, each(savers).map(|it| it as u16));
         let may_go_back = bounds.breaks(VotesUnsaved)
             || bounds.may(Fault::OldStore)
             || bounds.may(Fault::OldDisk);
@@ -372,6 +421,7 @@ impl Fleet {
                 (told_counted ^ proposal.members) & to.rovers != 0,
             );
             self.commit(bounds, &proposal);
+            self.told |= proposal.ancestry * Ids::from(!bounds.has_absentee && to.rovers != 0);
         }
     }
 
@@ -384,6 +434,11 @@ impl Fleet {
             ForcedRunUndone,
             proposal.is_forced && lost & FORCED != 0,
         );
+        self.note(
+            bounds,
+            ToldRunUndone,
+            lost & self.told != 0 && !bounds.has_absentee,
+        );
         self.note(bounds, RunUndone, lost != 0);
         self.committed |= proposal.id;
     }
@@ -391,16 +446,24 @@ impl Fleet {
     /// Each fault ends in a new start.
     pub fn strike(&mut self, bounds: &Bounds, fault: Fault, nth: usize, is_in_run: bool) {
         let (run, it) = (self.run, &mut self.relays[nth]);
-        if it.is_unsaved || matches!(fault, Fault::OldStore | Fault::OldDisk) {
+        if it.is_unsaved
+            || fault == Fault::OldDisk
+            || fault == Fault::OldStore && bounds.breaks(OneFile)
+        {
             (it.snapshot, it.knows_commit, it.is_unsaved) = (it.earlier, false, false);
         }
         if fault == Fault::LostDisk {
             (it.snapshot, it.earlier, it.knows_commit) = (None, None, false);
         }
-        let is_noticed =
-            fault == Fault::LostDisk || fault == Fault::OldStore && !bounds.breaks(OneFile);
-        it.behind_until = (is_noticed || it.behind_until.is_some()).then_some(run);
+        it.behind_until = (fault == Fault::LostDisk)
+            .then_some(run)
+            .or(it.behind_until);
         it.has_entered = is_in_run && !bounds.breaks(EntersInRunOfStart);
+    }
+
+    /// No vote that it has lost was in that epoch.
+    pub fn hear_of_force(&mut self, nth: usize) {
+        (self.relays[nth].is_forced, self.relays[nth].behind_until) = (true, None);
     }
 
     pub fn restart_rover(&mut self, bounds: &Bounds, nth: usize) {
@@ -409,6 +472,10 @@ impl Fleet {
 }
 
 impl Bounds {
+    pub fn quorum(&self) -> u32 {
+        quiet_mesh_core::quorum_of(self.voters.count_ones() as usize) as u32
+    }
+
     pub fn may(&self, fault: Fault) -> bool {
         self.faults.iter().any(|&(it, _)| it == fault)
     }

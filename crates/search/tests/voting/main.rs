@@ -1,5 +1,5 @@
-//! Every history of a few relays that vote, checked with stateright. No station follows these rules yet, so this
-//! checks a design and none of the core's code but its quorum. `journal/relays-that-vote.md` has the rules.
+//! Every history of a few relays that vote, checked with stateright. The core's `chain` says who is enough
+//! for a proposal and a commit. `journal/relays-that-vote.md` has the rest of the rules.
 
 mod fleet;
 mod search;
@@ -15,6 +15,7 @@ use story::Fault::*;
 const FOUR: Bounds = Bounds {
     relays: 0b1111,
     rovers: 0,
+    has_absentee: true,
     runs: 3,
     voters: 0b1111,
     next_voters: None,
@@ -121,10 +122,18 @@ fn the_vote_moves_to_other_relays() {
     };
     let controls = [
         (NoJointStep, TwoResults),
-        (VoteMovesUncommitted, TwoResults),
         (RoversAlwaysHandIn, CommitShowsRovers),
     ];
-    check(bounds, |_, it| it.voters == 0b1100, &controls);
+    check(bounds, |_, it| it.header.voters.epoch == 1, &controls);
+    let (broken, excused) = (Some(VoteMovesUncommitted), &[CommitShowsRovers]);
+    breaks(
+        Bounds {
+            broken,
+            excused,
+            ..bounds
+        },
+        TwoResults,
+    );
 }
 
 #[test]
@@ -136,7 +145,7 @@ fn the_vote_moves_while_disks_fail() {
         faults,
         ..FOUR
     };
-    check(bounds, |_, it| it.voters == 0b1110, &[]);
+    check(bounds, |_, it| it.header.voters.epoch == 1, &[]);
 }
 
 #[test]
@@ -207,6 +216,25 @@ fn every_disk_is_lost() {
     );
 }
 
+/// With every rover there the fleet never stalls, and gives up only runs that nobody was told of.
+#[test]
+fn every_disk_is_lost_and_every_rover_comes() {
+    let bounds = Bounds {
+        relays: 0b111,
+        voters: 0b111,
+        rovers: 0b1,
+        has_absentee: false,
+        faults: &[(LostDisk, 3)],
+        excused: &[RunUndone, CommitShowsRovers],
+        ..FOUR
+    };
+    check(
+        bounds,
+        |_, it| it.is_recovered,
+        &[(AllHereAlwaysCounts, ToldRunUndone)],
+    );
+}
+
 /// The first commit shows that most rovers are on. One relay may be down by then.
 #[test]
 fn a_fleet_whose_rovers_voted_is_converted() {
@@ -238,6 +266,7 @@ fn disks_fail_after_a_conversion() {
     let bounds = Bounds {
         rovers: 0b11,
         is_converted: true,
+        has_absentee: false,
         faults,
         runs: 2,
         excused: &[CommitShowsRovers],

@@ -88,11 +88,11 @@ impl Case {
                 let gathered = Gathered {
                     relays,
                     rovers,
-                    has_change: false,
+                    has_change: bounds.next_voters.is_some(),
                 };
                 fleet
                     .draft(bounds, gathered, 0)
-                    .map(|it| (it.voters, it.joining))
+                    .map(|it| (it.header.voters, it.header.joining))
             };
             subsets(bounds.rovers).any(|rovers| rovers != 0 && voters(rovers) != voters(0))
         })
@@ -102,24 +102,24 @@ impl Case {
     fn stalls(&self, world: &World) -> bool {
         let bounds = &self.bounds;
         let relays = world.fleet.those(|it| it.is_on);
-        let needs_force = !world.is_forced
-            && (relays & bounds.voters).count_ones() < bounds.quorum(bounds.voters);
+        let needs_force =
+            !world.is_forced && (relays & bounds.voters).count_ones() < bounds.quorum();
         let shifts = match bounds.is_converted && world.fleet.committed == 1 {
             true => vec![bounds.rovers],
+            false if !bounds.has_absentee && bounds.may(Fault::LostDisk) => vec![bounds.rovers],
             false => each(bounds.rovers).map(|it| 1 << it).chain([0]).collect(),
         };
         let counts = |rovers: Set| {
             let mut fleet = world.fleet.clone();
-            fleet
-                .relays
-                .iter_mut()
-                .for_each(|it| it.is_forced = world.is_forced);
+            for nth in each(fleet.those(|it| it.is_forced != world.is_forced)) {
+                fleet.hear_of_force(nth);
+            }
             (0..CALM_RUNS).any(|_| {
                 fleet.begin_run();
                 let gathered = Gathered {
                     relays,
                     rovers,
-                    has_change: false,
+                    has_change: bounds.next_voters.is_some(),
                 };
                 fleet.draft(bounds, gathered, 0).is_some_and(|proposal| {
                     let to = Delivered {
@@ -151,9 +151,7 @@ impl Case {
         let on = fleet.those(|it| it.is_on);
         let may_force = match bounds.broken {
             Some(ForcesOverTheLiving) => true,
-            Some(ForcesOverTheOldQuorumOnly) => {
-                (on & bounds.voters).count_ones() < bounds.quorum(bounds.voters)
-            }
+            Some(ForcesOverTheOldQuorumOnly) => (on & bounds.voters).count_ones() < bounds.quorum(),
             _ => on & bounds.doomed == 0,
         };
         if !world.is_forced {
@@ -215,7 +213,7 @@ impl Model for Case {
         };
         for savers in subsets(fleet.those(|it| it.is_on)) {
             // Only a joint step rests on who knows of its commit.
-            for knowers in subsets(savers * Set::from(proposal.joining.is_some())) {
+            for knowers in subsets(savers * Set::from(proposal.header.joining.is_some())) {
                 actions.extend(subsets(bounds.rovers).map(|rovers| {
                     Action::Deliver(Delivered {
                         savers,
@@ -266,7 +264,7 @@ impl Model for Case {
             Action::SwitchOff(relays) => each(relays).for_each(|it| fleet.relays[it].is_on = false),
             Action::SwitchOn => fleet.relays.iter_mut().for_each(|it| it.is_on = true),
             Action::Force => next.is_forced = true,
-            Action::HearOfForce(relay) => fleet.relays[relay].is_forced = true,
+            Action::HearOfForce(relay) => fleet.hear_of_force(relay),
         }
         Some(next)
     }

@@ -16,6 +16,8 @@ pub fn subsets(set: Set) -> impl Iterator<Item = Set> + Clone {
 pub struct Bounds {
     pub relays: Set,
     pub rovers: Set,
+    /// Whether the roster has one more rover, which never comes.
+    pub has_absentee: bool,
     pub runs: u8,
     /// Those that vote at first, and those to which an ordinary change may move the vote.
     pub voters: Set,
@@ -51,6 +53,8 @@ pub enum Breach {
     TwoResults,
     /// A commit does not build on an earlier one, and no forced change lists that.
     RunUndone,
+    /// The same for one that a rover was told of, where the roster has no absentee.
+    ToldRunUndone,
     /// The same for a commit of the forced voters.
     ForcedRunUndone,
     /// A rover tells another outcome than the proposal's, or than it has told before.
