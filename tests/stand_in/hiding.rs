@@ -1,7 +1,7 @@
 //! A fence sounds the same with its rovers as with none, slot by slot.
 
 use quiet_mesh_core::PhaseKind::{
-    Acknowledgements, Contest, Gather, Heartbeat, Invitations, Poll, Verdicts,
+    Acknowledgements, Blobs, Contest, Count, Gather, Invitations, Verdicts,
 };
 use quiet_mesh_core::{PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::FaultKind::{Crash, Outage, Pause};
@@ -100,11 +100,11 @@ fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
         fault(&scenario, 1, Gather, Crash, &[root]),
         fault(&scenario, 2, Contest, Crash, &[third]),
         fault(&scenario, 2, Contest, Pause, &[0, 140]),
-        fault(&scenario, 2, Poll, Crash, &[1, 141]),
+        fault(&scenario, 2, Blobs, Crash, &[1, 141]),
         fault(&scenario, 3, Verdicts, Pause, &[third]),
         fault(&scenario, 3, Acknowledgements, Crash, &[next]),
         fault(&scenario, 3, Invitations, Pause, &[root]),
-        fault(&scenario, 3, Heartbeat, Crash, &most),
+        fault(&scenario, 3, Count, Crash, &most),
     ];
     let (committed, [with, without]) = compare(&scenario);
     assert_eq!(difference(&with, &without), None);
@@ -112,7 +112,7 @@ fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
     [with, without]
 }
 
-/// Posts so deaf that they hear into every cell. Listeners fail in each run, as the contests or the poll begin.
+/// Posts so deaf that they hear into every cell. Listeners fail in each run, as the contests or the blobs begin.
 fn deaf_posts_find_rovers(
     kind: FaultKind,
     struck: impl Fn(&[StationId], usize) -> &[StationId],
@@ -125,7 +125,7 @@ fn deaf_posts_find_rovers(
             .filter(|it| it.1.duty == Some(FenceDuty::Listener))
             .map(|it| it.0),
     );
-    let phases = (0..RUNS).zip([Contest, Poll].into_iter().cycle());
+    let phases = (0..RUNS).zip([Contest, Blobs].into_iter().cycle());
     scenario.faults = phases
         .map(|(run, phase)| {
             fault(
@@ -158,14 +158,14 @@ fn nor_do_all_of_them_if_they_only_crash() {
     assert!(deaf_posts_find_rovers(Outage, |all, _| all).is_some());
 }
 
-/// Each run takes the power of other stations, as the contests or the poll begin.
+/// Each run takes the power of other stations, as the contests or the blobs begin.
 #[test]
 fn relays_that_lose_power_change_nothing_that_posts_hear_of_the_rovers_unless_the_fence_has_no_margin()
  {
     let [bare, plain, muffled] = ["--rule plain --k 0", "--rule plain", ""].map(|design| {
         let mut scenario = canyon(30, design);
         let relays = scenario.ids_of(Role::Relay);
-        for (run, phase) in (0..RUNS).zip([Contest, Poll].into_iter().cycle()) {
+        for (run, phase) in (0..RUNS).zip([Contest, Blobs].into_iter().cycle()) {
             let struck = relays.iter().skip(run as usize).step_by(7).copied();
             let outage = fault(&scenario, run, phase, Outage, &Vec::from_iter(struck));
             scenario.faults.push(outage);

@@ -88,7 +88,7 @@ fn a_sound_fence_hides_strays_and_depots() {
 #[test]
 fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_allows_for_none() {
     let posts = (Stretches, &[Holes, Slivers][..]);
-    for moment in ["failing=entries", "failing=votes"] {
+    for moment in ["failing=entries", "failing=blobs"] {
         assert_eq!(
             play(&muffled(), posts, moment, MANY).verdict,
             Pass,
@@ -180,7 +180,7 @@ fn posts_at_random_learn_nothing_under_shadowing() {
 }
 
 #[test]
-fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
+fn every_flaw_in_the_rule_the_contests_or_the_blobs_is_caught() {
     let flaws = [
         ("no-roll-call failing=whole down=40", Depots, Holes),
         ("dead-listener failing=whole down=20", Camps, Holes),
@@ -189,7 +189,7 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
         ("shared-level", Depots, Holes),
         ("few-levels", Depots, Holes),
         ("fixed-poll", Canyons, Holes),
-        ("half-vote", Canyons, Holes),
+        ("no-noise", Canyons, Holes),
         ("stale-relay failing=whole", Camps, Holes),
     ];
     // A spare caller makes up for much of a missing roll call.
@@ -221,7 +221,7 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
 #[test]
 fn pooled_runs_show_density_only_through_a_flaw() {
     let templates = plain();
-    let [sound, flawed] = [&[][..], &["control=half-vote"]].map(|settings| {
+    let [sound, flawed] = [&[][..], &["control=no-noise"]].map(|settings| {
         let mut arena = Arena::new(&templates, &[Holes], 1);
         arena.conditions = Conditions::parse(settings).unwrap();
         let pooling = Pooling {

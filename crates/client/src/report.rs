@@ -92,8 +92,17 @@ pub struct AbortReport {
     pub reason: Stall,
     /// The rovers that the station heard of, if it knows.
     pub rovers_heard: Option<usize>,
-    /// The rovers that a run needs.
+    /// The rovers that a run needs. On a fence that is none.
     pub rovers_needed: usize,
+    /// The fence's voters that entered, if it knows.
+    #[serde(default)]
+    pub relays_heard: Option<usize>,
+    /// Those that a run needs, or none with no fence.
+    #[serde(default)]
+    pub relays_needed: usize,
+    /// The rovers that were heard on this part of the fence, if it made no proposal. This is no result.
+    #[serde(default)]
+    pub heard: Vec<StationId>,
     /// The part of the fence that it heard of, if word of that arrived.
     pub fence_heard: Option<Stretch>,
 }

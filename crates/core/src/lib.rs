@@ -51,7 +51,6 @@ pub use crypto::secrets::Secrets;
 pub use crypto::square::Square;
 pub use crypto::stack::{erase_stack, erasing_stack};
 pub use fence::access::upkeep::{DownRelay, Service, Stretch, Upkeep, WeakRelay};
-pub use fleet::FENCE_VOTES;
 pub use fleet::calendar::Calendar;
 pub use fleet::charter::Charter;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};

@@ -96,24 +96,15 @@ fn a_relay_that_dies_with_its_answer_still_covers_and_one_that_starts_too_late_d
             .unwrap();
         Plan::of_relay(&[Act::Noise(cover)], &SETUP.fleet).ranges[0]
     };
-    let [first, heartbeat] =
-        [PhaseKind::RollCall, PhaseKind::Heartbeat].map(|it| blocks_of(it).next().unwrap());
-    for promise in [first, heartbeat]
-        .into_iter()
-        .chain(blocks_of(PhaseKind::Raises))
-    {
-        let roll_call = if promise < heartbeat {
-            first
-        } else {
-            heartbeat
-        };
+    let roll_call = blocks_of(PhaseKind::RollCall).next().unwrap();
+    for promise in [roll_call].into_iter().chain(blocks_of(PhaseKind::Raises)) {
         let open = (0, SETUP.fleet.timing().pledge(roll_call).start);
         let mut covers = 0;
         let dead = play_with(Sim::crash, promise + 1);
         for (index, (sound, dead)) in (0..).zip(sound.0[&open].iter().zip(&dead.0[&open])) {
             let slots = (0..).zip(&sound.ranges);
             for (slot, range) in slots.filter(|it| *it.1 > 0 && !sound.speak.contains(&it.0)) {
-                let promised = if promise == first {
+                let promised = if promise == roll_call {
                     answered(index, slot)
                 } else {
                     *range

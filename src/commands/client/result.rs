@@ -209,11 +209,12 @@ fn reason(abort: &AbortReport) -> String {
         Stall::NoRollCall => ": no relay answered the roll call here",
         Stall::NoWordFromRoot => ": relays answered, but brought no word of the other rovers",
         Stall::TooFewRovers => ": too few rovers entered",
+        Stall::TooFewRelays => ": too few relays entered on this part of the fence",
         Stall::TooFewDisks => {
-            ": too many of the rovers that entered had lost their stores, or were copies"
+            ": too many of the voters that entered had lost their stores, or were copies"
         }
         Stall::FetchingSnapshot => {
-            ": the relays had restarted, and were fetching the snapshot from rovers"
+            ": the relays at the centre lacked the newest snapshot, and were fetching it"
         }
         Stall::ProposalTooLong => ": its rows and orders took more room than a run has",
         Stall::TooFewVotes => ": too few votes arrived",
@@ -222,7 +223,19 @@ fn reason(abort: &AbortReport) -> String {
             ": the fleet decided it, but this station's disk did not save it in time"
         }
     });
-    if let Some(heard) = abort.rovers_heard {
+    if let Some(heard) = abort.relays_heard {
+        text += &format!(
+            "\n  {heard} relays entered, and a run needs {}",
+            abort.relays_needed
+        );
+    }
+    if !abort.heard.is_empty() {
+        let (count, ids) = (abort.heard.len(), export::some_ids(&abort.heard));
+        text += &format!(
+            "\n  no result, but {count} rovers were heard on this part of the fence: {ids}"
+        );
+    }
+    if let Some(heard) = abort.rovers_heard.filter(|_| abort.rovers_needed > 0) {
         text += &format!(
             "\n  heard of {heard} rovers, and needed {}",
             abort.rovers_needed

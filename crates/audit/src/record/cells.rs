@@ -31,8 +31,7 @@ pub(super) fn listen(
                 ears.add(post, row, voice.is_frame, voice.range, path);
             }
             let voices = reaching().take_while(|_| is_judged).map(|it| it.0);
-            let phases = voices.into_group_map_by(|it| it.phase);
-            sounds.extend(phases.into_values().filter_map(|it| Sound::of(run, it)));
+            sounds.extend(Sound::of(run, voices.collect()));
         }
         for word in 0..run.cells.words {
             ears.listen(&Vec::from_iter(rows.iter().map(|it| it[word])));
@@ -47,7 +46,7 @@ pub(super) fn listen(
     }
 }
 
-/// What reaches one post in one colour and phase, if that is ever more than covers.
+/// What reaches one post in one colour, if that is ever more than covers.
 struct Sound<'a> {
     /// The slots with no cover.
     bare: Beats,
@@ -74,7 +73,7 @@ impl<'a> Sound<'a> {
         let heard = Vec::from_iter(zip(spoken, &self.bare).map(|(spoken, &bare)| spoken & bare));
         let called = union(run, callers.iter().map(|it| run.on_air(it)));
         let uncalled = Vec::from_iter(called.into_iter().map(|it| !it));
-        let law = |it: &&Voice| (it.phase, it.cell);
+        let law = |it: &&Voice| it.cell;
         let stations = |it: &Sound| Vec::from_iter(it.speakers.iter().map(|it| it.station).dedup());
         let own_law = law(&self.speakers[0]);
         let differs = |other: &Sound| {

@@ -98,8 +98,8 @@ fn a_reach_that_is_wrong_by_two_percent_would_show() {
     assert!(difference > 2.0 * LUCK, "{difference}");
 }
 
-/// A station, a phase, a colour, a range, and whether it sends frames or noise.
-type Transmission = (StationId, usize, usize, u16, bool);
+/// A station, a colour, a range, and whether it sends frames or noise.
+type Transmission = (StationId, usize, u16, bool);
 
 /// Collects all that a simulated fleet sends in the cells of so many colours.
 struct InCells(usize, BTreeSet<Transmission>);
@@ -107,12 +107,11 @@ struct InCells(usize, BTreeSet<Transmission>);
 impl Probe for InCells {
     fn plans(&mut self, block: Block<'_>) {
         let (kind, slots) = (block.layout.kind, block.layout.slots as usize);
-        let phase = usize::from(kind == quiet_mesh_core::fence::timetable::Stage::Poll);
         for (id, plan) in (0..).zip(&*block.plans).filter(|_| kind.opens_cells()) {
             for slot in (0..slots).filter(|&it| controls::transmits(plan, it as u32)) {
                 let range = plan.ranges.get(slot).copied().unwrap_or(FULL_RANGE);
                 let is_frame = plan.speak.contains(&(slot as u32));
-                self.1.insert((id, phase, slot % self.0, range, is_frame));
+                self.1.insert((id, slot % self.0, range, is_frame));
             }
         }
     }
@@ -130,21 +129,19 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let mut played = CellRun::new(subject, &trial.faults, run);
         played.play(&trial.mesh, &|_, _| true);
         let voices = played.voices();
-        BTreeSet::from_iter(
-            voices.map(|it| (it.station, it.phase, it.colour, it.range, it.is_frame)),
-        )
+        BTreeSet::from_iter(voices.map(|it| (it.station, it.colour, it.range, it.is_frame)))
     };
     let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
     let fixed =
         |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
     let rover_schedulers = |all: &BTreeSet<Transmission>| {
         let rover_schedulers = all.iter().filter(|it| !is_fixed(it));
-        BTreeSet::from_iter(rover_schedulers.map(|it| (it.0, it.2, it.3)))
+        BTreeSet::from_iter(rover_schedulers.map(|it| (it.0, it.1, it.2)))
     };
     let cases = [
         ["failing=whole", "down=10"],
-        ["failing=votes", "down=10"],
-        ["failing=votes", "sudden=off"],
+        ["failing=blobs", "down=10"],
+        ["failing=blobs", "sudden=off"],
     ];
     for (run, settings) in (0..).zip(cases) {
         let sound = subject(settings);

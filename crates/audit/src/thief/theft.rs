@@ -52,7 +52,7 @@ struct Loot {
     proposal: Overheard,
     bodies: Vec<u8>,
     /// By number: the length of the rover's entry, and when and where that and its vote were first heard.
-    arrivals: Vec<[f32; 6]>,
+    arrivals: Vec<[f32; 4]>,
 }
 
 /// One theft's truths, as pairs of rovers' numbers, and its loot with a relay's keys and a rover's.
@@ -213,22 +213,22 @@ impl Probe for Recording {
 impl Recording {
     fn open(&self, fleet: &Arc<Fleet>, keys: &Keys) -> Option<Loot> {
         let mut ear = Overhearing::new(fleet, keys)?;
-        let (mut bodies, mut arrivals) = (Vec::new(), vec![[0.0; 6]; fleet.rovers()]);
+        let (mut bodies, mut arrivals) = (Vec::new(), vec![[0.0; 4]; fleet.rovers()]);
         for (slot, apart_m, frame) in &self.frames {
             let Some((block, body)) = ear.hear(*slot, frame) else {
                 continue;
             };
             bodies.extend(body);
-            let (gather, at) = match block.stage {
-                Stage::Contest | Stage::Reports | Stage::Gather | Stage::Pool => (ear.rows()[0], 1),
-                Stage::Poll | Stage::Count => (ear.rows()[1], 3),
-                _ => continue,
-            };
-            for (number, row) in gather.rows() {
+            if !matches!(
+                block.stage,
+                Stage::Contest | Stage::Reports | Stage::Gather | Stage::Pool
+            ) {
+                continue;
+            }
+            for (number, row) in ear.rows().rows() {
                 let own = &mut arrivals[usize::from(number)];
-                if own[at] == 0.0 {
-                    (own[0], own[at], own[at + 1]) =
-                        (own[0] + row.len() as f32, *slot as f32, *apart_m);
+                if own[1] == 0.0 {
+                    (own[0], own[1], own[2]) = (row.len() as f32, *slot as f32, *apart_m);
                 }
             }
         }
@@ -237,7 +237,7 @@ impl Recording {
         for (number, own) in arrivals.iter_mut().enumerate() {
             let mut alike = slots[number.saturating_sub(8)..slots.len().min(number + 9)].to_vec();
             alike.sort_by(f32::total_cmp);
-            own[5] = own[1] - alike[alike.len() / 2];
+            own[3] = own[1] - alike[alike.len() / 2];
         }
         Some(Loot {
             proposal: ear.proposal()?,

@@ -44,7 +44,7 @@ pub(crate) enum Failing {
     ForGood,
     /// From the first slot in which that phase's cells are open, which is when a failure shows most.
     Entries,
-    Votes,
+    Blobs,
 }
 
 /// Whose ground secret a run has.

@@ -30,10 +30,10 @@ pub(crate) enum Control {
     TooQuiet,
     /// Rovers share four numbers in the law of contests.
     FewLevels,
-    /// In the poll the listener calls in every other round, and draws nothing.
+    /// In the blobs the listener calls in every other round, and draws nothing.
     FixedPoll,
-    /// In the poll a rover sends its vote, and no noise.
-    HalfVote,
+    /// In the blobs a rover sends its frames, and no noise.
+    NoNoise,
     /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
     StaleRelay,
     /// A shared probability for each slot gives every post one rate, with several speakers.

@@ -165,8 +165,7 @@ impl<'a> Rehearsal<'a> {
             _ => 3.0 * design.range_m * hearing.max(1.0),
         };
         let voices = self.played.voices();
-        let covers =
-            voices.filter(|it| it.phase == 0 && it.cell.is_none() && Some(it.colour) == colour);
+        let covers = voices.filter(|it| it.cell.is_none() && Some(it.colour) == colour);
         let metres = hearing * design.reach_m / f64::from(FULL_RANGE);
         let discs = covers.map(|it| (place(it.station), f64::from(it.range) * metres + CLEAR_M));
         let edges = discs.filter(|it| (it.0.distance(centre) - it.1).abs() < within_m);
@@ -207,10 +206,7 @@ impl<'a> Rehearsal<'a> {
         let sound = |earshot: &Vec<_>| {
             let mut sound = Sound::default();
             let voices = self.played.reaching(earshot, colour).map(|it| it.0);
-            for voice in voices
-                .filter(|it| it.phase == 0)
-                .dedup_by(|a, b| a.station == b.station)
-            {
+            for voice in voices.dedup_by(|a, b| a.station == b.station) {
                 match voice.cell {
                     None => sound.covers.push(voice.station),
                     _ if self.played.is_rover(voice) => sound.rovers.push(voice.station),

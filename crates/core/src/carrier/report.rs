@@ -15,12 +15,14 @@ pub enum Stall {
     NoRollCall,
     /// Neither a proposal nor a report reached it.
     NoWordFromRoot,
-    /// The root heard of too few rovers.
+    /// Too few rovers entered. A fence needs them only for the first run in which its relays vote.
     TooFewRovers,
-    /// Enough entered, but too many of them have lost their stores. One that was not heard may
+    /// Too few fixed stations entered, on this part of the fence.
+    TooFewRelays,
+    /// Enough voters entered, but too many of them have lost their stores. One that was not heard may
     /// hold a run that they have forgotten.
     TooFewDisks,
-    /// The relays have lost the snapshot, and rovers are handing it back.
+    /// The acceptors lacked the newest snapshot, and its holders are sending it.
     #[serde(rename = "fetching-book")]
     FetchingSnapshot,
     /// The proposal is longer than a run can carry.
@@ -35,7 +37,7 @@ pub enum Stall {
 }
 
 /// How far a run got, as one station heard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunReport {
     /// The run.
     pub run: Run,
@@ -43,11 +45,18 @@ pub struct RunReport {
     pub stall: Option<Stall>,
     /// The rovers that the root heard of, if word of that arrived.
     pub rovers_heard: Option<usize>,
-    /// The rovers that a run needs.
+    /// The rovers that a run needs. On a fence that is none.
     pub rovers_needed: usize,
+    /// The fence's voters that entered, if word of that arrived.
+    pub relays_heard: Option<usize>,
+    /// Those that a run needs, or none with no fence.
+    pub relays_needed: usize,
+    /// The rovers that were heard on a part of the fence that made no proposal. This is no result: other parts
+    /// have other lists, and no input is counted. Only a rover can read it.
+    pub heard: Vec<StationId>,
     /// The relays that the root did not hear of, if word of that arrived.
     pub relays_down: Option<Vec<StationId>>,
-    /// With [`Stall::TooFewDisks`], the first few of the rovers that the fleet waits for.
+    /// With [`Stall::TooFewDisks`], the first few of the voters that the fleet waits for.
     pub awaited: Vec<StationId>,
     /// The battery levels that arrived, in percent, rounded down to 5. Each fixed station's is due in one run of 8.
     #[serde(skip)]
@@ -55,14 +64,23 @@ pub struct RunReport {
 }
 
 impl RunReport {
+    /// One that says nothing yet.
+    pub(crate) fn new(run: Run) -> RunReport {
+        RunReport {
+            run,
+            ..RunReport::default()
+        }
+    }
+
     /// Whether the station heard nobody.
     pub(crate) fn was_alone(&self) -> bool {
-        self.stall == Some(Stall::NoRollCall) || self.rovers_heard.is_some_and(|it| it <= 1)
+        let is_only_voter = self.relays_needed == 0 && self.rovers_heard.is_some_and(|it| it <= 1);
+        self.stall == Some(Stall::NoRollCall) || is_only_voter
     }
 }
 
 impl WhyNot {
-    /// The reason, and the rovers that are awaited.
+    /// The reason, and the voters that are awaited.
     pub(crate) fn into_stall(self) -> (Stall, Vec<StationId>) {
         match self {
             WhyNot::NoQuorum => (Stall::TooFewRovers, Vec::new()),

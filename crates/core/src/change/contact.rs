@@ -146,13 +146,11 @@ mod tests {
 
     fn report(stall: Option<Stall>, rovers: usize, down: core::ops::Range<StationId>) -> RunReport {
         RunReport {
-            run: 0,
             stall,
             rovers_heard: Some(rovers),
             rovers_needed: 3,
             relays_down: Some(down.collect()),
-            awaited: Vec::new(),
-            batteries: Vec::new(),
+            ..RunReport::new(0)
         }
     }
 

@@ -26,9 +26,6 @@ use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, Run, ScheduleKind, StationId, Timing,
 };
 
-/// Until the frames carry their votes, the fixed stations have none.
-pub const FENCE_VOTES: bool = false;
-
 /// Every fence allows for rovers that move at least this fast while they are invited.
 pub const ROVER_SPEED_M_S: f64 = 2.0;
 
@@ -164,7 +161,7 @@ impl Fleet {
             fingerprint = hash(&(fingerprint, fence.fence()));
         }
         let mut link = Epoch::first(epoch, &roles, timing.period_ns);
-        if let Some(fence) = fence.as_ref().filter(|_| FENCE_VOTES) {
+        if let Some(fence) = &fence {
             link = link.fenced(fence.fence().stations.iter().map(|it| it.id));
         }
         Ok(Arc::new(Fleet {
@@ -267,9 +264,9 @@ impl Fleet {
     /// Whether station `id` saves proposals in order to vote: a fixed station on a fence, and otherwise a rover.
     /// Its vote counts if it [is among](Epoch::is_among) a proposal's voters.
     pub fn may_vote(&self, id: StationId) -> bool {
-        match self.fence.is_some() && FENCE_VOTES {
-            true => self.index_of(id).is_some(),
-            false => self.is_rover(id),
+        match self.fence {
+            Some(_) => self.index_of(id).is_some(),
+            None => self.is_rover(id),
         }
     }
 

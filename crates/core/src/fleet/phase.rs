@@ -54,7 +54,7 @@ pub struct Block {
     pub frame_len: usize,
     /// One slot's length.
     pub slot_ns: u64,
-    /// The roll call or heartbeat at which a fixed station [pledges](crate::Timing::pledge) this block.
+    /// The roll call at which a fixed station [pledges](crate::Timing::pledge) this block.
     /// Its radio plays it as pledged, whatever has become of the station since.
     pub pledged_at: Option<u64>,
 }
@@ -128,7 +128,8 @@ impl From<Vec<Phase>> for Phases {
             first_slot = first_slot.saturating_add(block.slots);
             start_ns = start_ns.saturating_add(block.slots.saturating_mul(block.slot_ns));
         }
-        (blocks.chunk_by_mut(|_, next| !calls_roll(next.block.kind))).for_each(mark_pledges);
+        (blocks.chunk_by_mut(|_, next| next.block.kind != PhaseKind::RollCall))
+            .for_each(mark_pledges);
         Phases(blocks.into())
     }
 }
@@ -146,10 +147,6 @@ impl From<Phases> for Listed {
     }
 }
 
-fn calls_roll(kind: PhaseKind) -> bool {
-    matches!(kind, PhaseKind::RollCall | PhaseKind::Heartbeat)
-}
-
 /// Of the `blocks` of one roll call. A station promises its covers as it answers and raises them, a caller its calls as
 /// it acknowledges, and a listener its own as it invites.
 fn mark_pledges(blocks: &mut [Placed]) {
@@ -165,11 +162,13 @@ fn mark_pledges(blocks: &mut [Placed]) {
     let (roll_call, pledge) = (blocks[0].block.index, first.index..last.index + 1);
     for it in blocks {
         let kind = it.block.kind;
-        let promises = calls_roll(kind)
-            || matches!(
-                kind,
-                PhaseKind::Raises | PhaseKind::Acknowledgements | PhaseKind::Invitations
-            );
+        let promises = matches!(
+            kind,
+            PhaseKind::RollCall
+                | PhaseKind::Raises
+                | PhaseKind::Acknowledgements
+                | PhaseKind::Invitations
+        );
         if pledge.contains(&it.block.index) {
             it.block.pledged_at = Some(roll_call);
         } else if promises && it.block.index < first.index {

@@ -9,7 +9,6 @@ use super::entry::Standing;
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, SealedState, mark_of};
 use super::{Bundle, Caveat, Entry, Papers, Proposal, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
-use crate::basics::set::StationSet;
 use crate::chain::Entrant;
 use crate::{Fleet, Run, StationId};
 
@@ -112,12 +111,6 @@ impl Replica {
         });
     }
 
-    /// The header of the last run's proposal, if that was decided.
-    pub fn decided_header(&self) -> Option<crate::chain::Header> {
-        let latest = self.latest.as_ref().filter(|_| self.is_decided)?;
-        latest.snapshot.header().copied()
-    }
-
     /// What rovers could work out the state of a proposal's snapshot from, if none of them held it.
     fn state_after(
         &self,
@@ -171,7 +164,7 @@ impl Replica {
     ) -> Result<Vec<u8>, WhyNot> {
         let read = self.entries(run, rows);
         let mut entries = Vec::from_iter(read.iter().map(|&(alias, it)| (alias, it.entry)));
-        let (base, state) = self.base(run, &entries);
+        let (base, state) = self.base();
         // Rovers need the rows as they are to catch up with the state, so this run has no members.
         if let SealedState::Unsettled { .. } = state {
             (entries.iter_mut()).for_each(|it| _ = it.1.caveat.get_or_insert(Caveat::Cramped));
@@ -220,23 +213,9 @@ impl Replica {
     }
 
     /// The snapshot to build on, and its state. A proposal that a quorum could not open would be of no use.
-    fn base(&self, run: Run, entries: &[(StationId, Entry)]) -> (&Copy, &SealedState) {
+    fn base(&self) -> (&Copy, &SealedState) {
         if let Some(latest) = &self.latest {
-            let mut holders = entries.to_vec();
-            holders.retain(|it| it.1.snapshot == latest.snapshot.version(&self.fleet));
-            if latest
-                .snapshot
-                .admit(&self.sealed, run, &holders, &[])
-                .is_ok()
-            {
-                return (latest, &SealedState::Missing);
-            }
-            // Every voter has lost a committed run.
-            let has_lost = self.is_decided && entries.iter().any(|it| it.1.caveat.is_some());
-            let has_state = latest.state != SealedState::Missing;
-            if holders.is_empty() && entries.len() == self.fleet.rovers() && has_lost && has_state {
-                return (latest, &latest.state);
-            }
+            return (latest, &SealedState::Missing);
         }
         (&self.whole, &self.whole.state)
     }
@@ -299,12 +278,7 @@ impl Replica {
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
         let entries = self.entries(run, rows).into_iter();
         let entries = Vec::from_iter(entries.map(|(alias, it)| (alias, it.entry)));
-        (self.base(run, &entries).0.snapshot).rovers_needed(&self.sealed, &entries)
-    }
-
-    /// Whether the votes of these aliases decide `proposal`.
-    pub fn is_quorum(&self, proposal: &[u8], voters: &StationSet) -> bool {
-        (self.read(proposal)).is_some_and(|it| it.proposal.is_quorum(&self.fleet, voters))
+        (self.base().0.snapshot).rovers_needed(&self.sealed, &entries)
     }
 
     /// How many entrants `proposal` has, and which relays it has down.

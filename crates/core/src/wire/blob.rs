@@ -139,8 +139,18 @@ impl Equation for Combination {
 impl Blob {
     /// None if `value` takes too many pieces. It reads back only under the same `label`.
     pub fn pack(label: &impl Serialize, value: &impl Serialize, piece_len: usize) -> Option<Self> {
+        Blob::pack_padded(label, value, piece_len, 0)
+    }
+
+    /// The same, in no fewer than so many `pieces`.
+    pub fn pack_padded(
+        label: &impl Serialize,
+        value: &impl Serialize,
+        piece_len: usize,
+        pieces: usize,
+    ) -> Option<Self> {
         let mut bytes = postcard::to_extend(value, vec![0; HASH_LEN]).expect("plain data");
-        bytes.resize(bytes.len().next_multiple_of(piece_len), 0);
+        bytes.resize(bytes.len().div_ceil(piece_len).max(pieces) * piece_len, 0);
         let (sum, rest) = bytes.split_at_mut(HASH_LEN);
         sum.copy_from_slice(&hash(label, rest));
         let count = bytes.len() / piece_len;

@@ -75,7 +75,7 @@ fn hear(
             relay_scheduler.roll_call_mut().hear(offset, from, reply);
         }
         Verdicts => relay_scheduler.hear_raise(from, speaker.raise()),
-        Raises | Heartbeat => relay_scheduler.hear_added(from, speaker.added().iter().copied()),
+        Raises => relay_scheduler.hear_added(from, speaker.added().iter().copied()),
         Acknowledgements => relay_scheduler.hear_acknowledgement(offset, from),
         CallRequests => {
             let callers = (1..).zip(speaker.opening().unwrap().callers());
@@ -92,15 +92,15 @@ fn hear(
     }
 }
 
-/// Whether the first listener invites rovers to enter, and to vote, if every block of a stage is `missed`.
-fn invites(missed: PhaseKind) -> [bool; 2] {
-    let mut invites = [false; 2];
+/// Whether the first listener invites rovers if every block of a stage is `missed`.
+fn invites(missed: PhaseKind) -> bool {
+    let mut invites = false;
     play(
         bare_row(),
         |it| it.stage == missed,
         |block, _, plans| {
             let speaks = plans[0].iter().any(|it| matches!(it, Act::Frame(_)));
-            invites[block.nth.min(1)] |= block.stage == Invitations && speaks;
+            invites |= block.stage == Invitations && speaks;
         },
     );
     invites
@@ -108,22 +108,10 @@ fn invites(missed: PhaseKind) -> [bool; 2] {
 
 #[test]
 fn a_listener_invites_nobody_on_a_promise_that_it_has_not_heard() {
-    assert_eq!(invites(Silence), [true, true]);
-    assert_eq!(invites(Raises), [false, true]);
-    assert_eq!(invites(Acknowledgements), [false, false]);
-}
-
-#[test]
-fn an_answer_to_the_roll_call_promises_nothing_after_the_heartbeat() {
-    for has_heartbeat in [true, false] {
-        let mut opens = false;
-        play(
-            super::rows(Design::default(), 12, 490.0, 0.0),
-            |it| !has_heartbeat && matches!((it.stage, it.nth), (Heartbeat, _) | (Raises, 2..)),
-            |_, duties, _| opens = duties[14].opening().is_some(),
-        );
-        assert_eq!(opens, has_heartbeat);
-    }
+    assert_eq!(
+        [Silence, Raises, Acknowledgements].map(invites),
+        [true, false, false]
+    );
 }
 
 #[test]
@@ -145,7 +133,7 @@ fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
                             .filter(|&it| first.hear(at, from, it))
                     };
                     *cover = (0..block.slots).find_map(answer).and_then(|it| it.cover);
-                } else if let (Contest | Poll, Some(Act::Noise(step)), Some(cover)) =
+                } else if let (Contest | Blobs, Some(Act::Noise(step)), Some(cover)) =
                     (block.stage, plan.first(), cover)
                 {
                     assert_eq!(step.0, cover.0 + relay_scheduler.added()[0]);
@@ -158,13 +146,13 @@ fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
 }
 
 #[test]
-fn an_invitation_lasts_for_two_contests_and_never_past_the_heartbeat() {
+fn an_invitation_lasts_for_two_contests() {
     let fleet = fleet(bare_row());
     let timetable = fleet.timetable().unwrap();
     let mut blocks = timetable.blocks().iter();
     let (mut rover_scheduler, mut spoken) = (RoverScheduler::new(0, 0, 13), Vec::new());
     rover_scheduler.invite(blocks.find(|it| it.stage == Invitations).unwrap(), 0, 0, 0);
-    for block in blocks.filter(|it| matches!(it.stage, Contest | Poll)) {
+    for block in blocks.filter(|it| matches!(it.stage, Contest | Blobs)) {
         let plan = |key| {
             rover_scheduler.plan(timetable, block, &Draws::new(&[key; 32]), |_, _| {
                 Some(Turns::Granted)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use quiet_mesh_core::fence::LinkEstimates;
-use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Rover, Text};
+use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Rover, Text, VoterEntry};
 use quiet_mesh_core::{Block, Draws, PhaseKind, Slot, StationId};
 use quiet_mesh_search::fenced;
 use quiet_mesh_sim::{Disk, Host, Setup, Sim, on_frames};
@@ -122,13 +122,14 @@ fn no_proposal_is_sent_until_most_acceptors_have_locked_it() {
 fn no_proposal_is_decided_until_a_quorum_has_voted() {
     let setup = setup();
     let quorum = setup.fleet.quorum() as StationId;
-    for voters in [quorum - 1, quorum] {
+    for voters in [quorum - 2, quorum - 1] {
         let mut sim = Sim::new(&setup);
         play(&mut sim, |id, kind| {
-            (voters..ROVERS).contains(&id) && kind == PhaseKind::Poll
+            id >= ROOT + voters && kind == PhaseKind::Count
         });
+        // One that is mute still hears the others, and counts itself.
         let is_decided = sim[0].node.status().decided;
-        assert_eq!(is_decided, voters == quorum, "guard: too few votes");
+        assert_eq!(is_decided, voters + 1 == quorum, "guard: too few votes");
     }
 }
 
@@ -161,12 +162,12 @@ fn a_station_that_started_during_a_run_neither_enters_nor_locks() {
 }
 
 #[test]
-fn a_reservation_is_no_vote() {
+fn a_relay_that_has_not_saved_the_proposal_casts_no_vote() {
     for save in [true, false] {
         let (setup, mut sim) = (setup(), Sim::new(&setup()));
         let gather = blocks(&setup).find(|it| it.kind == PhaseKind::Gather);
         sim.play_to(gather.unwrap().first_slot, &mut ());
-        for id in (0..ROVERS).filter(|_| !save) {
+        for id in (ROOT..setup.fleet.class().stations as StationId).filter(|_| !save) {
             sim[id].disk = Disk::new(u32::MAX, None);
         }
         play(&mut sim, |_, _| false);
@@ -226,11 +227,11 @@ fn two_copies_that_have_met_never_contend_together() {
 struct Agreeable;
 
 impl Drafter for Agreeable {
-    fn draft(&self, _: &Gather) -> Text {
+    fn draft(&self, _: &[VoterEntry], _: &Gather) -> Text {
         Text::Proposal(vec![7; 300])
     }
 
-    fn is_quorum(&self, _: &[u8], _: &Gather) -> bool {
+    fn is_quorum(&self, _: &[u8], _: &[u16]) -> bool {
         true
     }
 }
@@ -293,10 +294,7 @@ fn drawing_ahead_changes_no_plan() {
     {
         let turns = match block.stage {
             PhaseKind::Contest => Turns::Contending,
-            _ => Turns::Admitted {
-                reservation: 1,
-                reservations: 2,
-            },
+            _ => Turns::Granted,
         };
         // With the second, the listener has restarted since the draws.
         for salt in [1, 2] {

@@ -72,7 +72,7 @@ pub fn is_played(fleet: &Fleet, block: &Block) -> bool {
 fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u32> {
     let colours = fleet.fence().unwrap().shape().colours as u32;
     match (block.kind, fleet.index_of(id)) {
-        (PhaseKind::Contest | PhaseKind::Poll, None) => (0..colours).collect(),
+        (PhaseKind::Contest, None) => (0..colours).collect(),
         (kind, Some(_)) if kind.opens_cells() => Vec::new(),
         (PhaseKind::RollCall, _) => plan.speak.clone(),
         (PhaseKind::Pool | PhaseKind::Launch | PhaseKind::Blobs, _) => plan.speak.clone(),

@@ -175,7 +175,7 @@ impl Model for Search {
             use PhaseKind::*;
             let is_key = matches!(
                 it,
-                Verdicts | Gather | Offers | Locks | Spread | Poll | Decision
+                Verdicts | VoterEntries | Offers | Locks | Spread | Count | Decision
             );
             it == Silence || bounds.is_coarse && !is_key
         });

@@ -89,7 +89,7 @@ fn the_cells_sound_the_same_however_many_rovers_are_retired() {
 }
 
 #[test]
-fn a_fleet_in_one_depot_commits_and_its_polls_sound_as_empty_ones_do() {
+fn a_fleet_in_one_depot_commits_and_its_cells_sound_as_empty_ones_do() {
     let mut scenario = canyon(300, 1_000.0, 1);
     scenario.class.max_degree = 299;
     pitch_camps(&mut scenario, 300);
@@ -98,13 +98,13 @@ fn a_fleet_in_one_depot_commits_and_its_polls_sound_as_empty_ones_do() {
     scenario.posts.retain(|it| it.place.distance(depot) < 200.0);
     let mut sim = fleet(&scenario);
     counted(&mut sim, &scenario.rovers());
-    let polls = |sim: &mut Sim| {
+    let frames = |sim: &mut Sim| {
         let heard = (0..20).flat_map(|_| overheard(sim));
-        heard.filter(|it| it.0 == PhaseKind::Poll).count() as f64
+        heard.filter(|it| it.0.opens_cells()).count() as f64
     };
-    let depot = polls(&mut sim);
+    let depot = frames(&mut sim);
     scenario.rovers().into_iter().for_each(|id| sim.crash(id));
-    let deviations = (depot - polls(&mut sim)) / (2.0 * depot).sqrt();
+    let deviations = (depot - frames(&mut sim)) / (2.0 * depot).sqrt();
     assert!(
         depot > 4_000.0 && deviations.abs() < 3.0,
         "{depot}, {deviations}"

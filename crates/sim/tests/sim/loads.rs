@@ -442,7 +442,7 @@ fn a_long_absence_is_made_up_though_every_station_restarts_meanwhile() {
 fn a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard() {
     let mut sim = fleet_without_rover_0(1, bulk(0, 0), 2);
     begin_epoch(&mut sim, bulk(0, 0), 1);
-    play_until(&mut sim, PhaseKind::Poll);
+    play_until(&mut sim, PhaseKind::Count);
     sim.medium().set_cuts(&[vec![7]]);
     sim.play_run(&mut ());
     let report = sim.node(7).unwrap().status().last_run.unwrap();
@@ -579,7 +579,7 @@ fn stations_that_stood_still_in_mid_run_are_members_of_their_first_whole_run() {
     for phase in [
         PhaseKind::Contest,
         PhaseKind::Launch,
-        PhaseKind::Poll,
+        PhaseKind::Count,
         PhaseKind::Delivery,
     ] {
         let mut scenario = canyon(200, 3_000.0, 1);

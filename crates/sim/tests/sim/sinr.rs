@@ -97,7 +97,7 @@ fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_snapshot() {
     };
     let usual = tap(None, None, None);
     assert!(tap(Some(7), None, None) == usual && tap(Some(90), None, None) == usual);
-    for phase in [PhaseKind::Locks, PhaseKind::Poll, PhaseKind::Decision] {
+    for phase in [PhaseKind::Locks, PhaseKind::Count, PhaseKind::Decision] {
         assert!(tap(None, Some(phase), None) == usual, "{phase:?}");
     }
     assert!(tap(None, None, Some(7)) != usual, "the control");

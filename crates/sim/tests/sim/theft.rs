@@ -15,8 +15,8 @@ const STRETCH_M: f64 = 3_300.0;
 struct Loot {
     /// The slot and the post of each frame of the decision.
     decision: Vec<(Slot, u16)>,
-    /// How often the first of two far rovers' entries to be heard is the nearer one's. The same for votes.
-    nearer_first: [f64; 2],
+    /// How often the first of two far rovers' entries to be heard is the nearer one's.
+    nearer_first: f64,
 }
 
 /// The rovers stand by the listeners in `span`, and the one at `stolen` is robbed, in percent from the west.
@@ -52,18 +52,12 @@ fn rob(mut scenario: Scenario, span: Range<usize>, stolen: usize) -> Loot {
     let (relay, home) = at(stolen, 100);
     let [mut ear, names] =
         [relay, rovers[0]].map(|id| Overhearing::new(sim.fleet(), sim[id].node.keys()).unwrap());
-    let (mut decision, mut heard) = (Vec::new(), vec![[Slot::MAX; 2]; rovers.len()]);
+    let (mut decision, mut heard) = (Vec::new(), vec![Slot::MAX; rovers.len()]);
     for (slot, post, frame) in frames {
-        let kind = match ear.hear(slot, &frame).map(|it| it.0.stage) {
-            Some(Stage::Gather) => 0,
-            Some(Stage::Count) => 1,
-            stage => {
-                decision.extend((stage == Some(Stage::Decision)).then_some((slot, post)));
-                continue;
-            }
-        };
-        for (number, _) in ear.rows()[kind].rows() {
-            let first = &mut heard[usize::from(number)][kind];
+        let stage = ear.hear(slot, &frame).map(|it| it.0.stage);
+        decision.extend((stage == Some(Stage::Decision)).then_some((slot, post)));
+        for (number, _) in ear.rows().rows().filter(|_| stage == Some(Stage::Gather)) {
+            let first = &mut heard[usize::from(number)];
             *first = slot.min(*first);
         }
     }
@@ -74,10 +68,8 @@ fn rob(mut scenario: Scenario, span: Range<usize>, stolen: usize) -> Loot {
     let far = Vec::from_iter(all.filter(|it| it.0 > STRETCH_M));
     let pairs = far.iter().flat_map(|a| far.iter().map(move |b| (a, b)));
     let pairs = pairs.filter(|(a, b)| a.0 < b.0);
-    let nearer_first = [0, 1].map(|kind| {
-        let leads = pairs.clone().map(|(a, b)| b.1[kind].cmp(&a.1[kind]) as i32);
-        0.5 + f64::from(leads.sum::<i32>()) / 2.0 / pairs.clone().count() as f64
-    });
+    let leads = pairs.clone().map(|(a, b)| b.1.cmp(&a.1) as i32);
+    let nearer_first = 0.5 + f64::from(leads.sum::<i32>()) / 2.0 / pairs.count() as f64;
     Loot {
         decision,
         nearer_first,
@@ -86,12 +78,12 @@ fn rob(mut scenario: Scenario, span: Range<usize>, stolen: usize) -> Loot {
 
 #[track_caller]
 fn assert_chance(loot: &Loot) {
-    let shares = loot.nearer_first;
-    assert!(shares.iter().all(|it| (it - 0.5).abs() < 0.1), "{shares:?}");
+    let share = loot.nearer_first;
+    assert!((share - 0.5).abs() < 0.1, "{share}");
 }
 
 #[test]
-fn word_of_a_quorum_does_not_show_where_it_formed_nor_a_vote_how_far_it_came() {
+fn word_of_a_quorum_does_not_show_where_it_formed_nor_an_entry_how_far_it_came() {
     let scenario = canyon(800, 30_000.0, 1);
     let [near, far] = [50..75, 75..100].map(|span| rob(scenario.clone(), span, 50));
     assert_chance(&near);

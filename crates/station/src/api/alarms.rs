@@ -113,10 +113,12 @@ fn lone_epoch(state: &State) -> Option<String> {
 
 fn awaited_rovers(state: &State) -> Option<String> {
     let report = state.node.status().last_run?;
-    let missing = (state.identity.fleet.rovers()).saturating_sub(report.rovers_heard?);
+    let heard = report.relays_heard.or(report.rovers_heard)?;
+    let missing = (state.identity.fleet.link().voters().count()).saturating_sub(heard);
+    let voters = report.relays_heard.map_or("rovers", |_| "relays");
     (report.stall == Some(Stall::TooFewDisks)).then(|| {
         format!(
-            "too many rovers have lost their stores or run from copies, so runs wait for the {missing} that are not \
+            "too many {voters} have lost their stores or run from copies, so runs wait for the {missing} that are not \
              heard, among them {:?}: bring those back, or retire them in a new epoch and give up \
              any run that they alone hold",
             report.awaited

@@ -41,13 +41,16 @@ impl State {
         let reason = stall.or(has_algorithm_failed.then_some(Stall::AlgorithmFailed));
         let reason = reason.or(self.node.aborts_decided(run).then_some(Stall::NotSaved));
         let fleet = &self.identity.fleet;
+        let report = report.unwrap_or_default();
         let abort = reason.map(|reason| AbortReport {
             reason,
-            rovers_heard: report.as_ref().and_then(|it| it.rovers_heard),
-            rovers_needed: report
-                .as_ref()
-                .map_or(fleet.quorum(), |it| it.rovers_needed),
-            fence_heard: report.and_then(|it| fleet.fence()?.heard(&it.relays_down?)),
+            rovers_heard: report.rovers_heard,
+            rovers_needed: report.rovers_needed,
+            relays_heard: report.relays_heard,
+            relays_needed: report.relays_needed,
+            heard: report.heard,
+            fence_heard: (fleet.fence().zip(report.relays_down))
+                .and_then(|(it, down)| it.heard(&down)),
         });
         RunNote { started_at, abort }
     }

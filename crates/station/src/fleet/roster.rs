@@ -247,11 +247,7 @@ impl Roster {
     }
 
     pub(super) fn fixed_voters(&self) -> Vec<(StationId, Membership)> {
-        let stations = self
-            .fence
-            .iter()
-            .flat_map(|it| &it.stations)
-            .filter(|_| quiet_mesh_core::FENCE_VOTES);
+        let stations = self.fence.iter().flat_map(|it| &it.stations);
         stations.map(|it| (it.id, self.membership(it.id))).collect()
     }
 

@@ -98,7 +98,7 @@ fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
     site.play_to(0, (0..).find(|it| kind(it) == PhaseKind::Count).unwrap());
     site.stations.clear();
     site.air = None;
-    [PhaseKind::Contest, PhaseKind::Poll].map(|phase| {
+    [PhaseKind::Contest, PhaseKind::Blobs].map(|phase| {
         Vec::from_iter(
             site.slots_heard([0])
                 .into_iter()

@@ -18,10 +18,9 @@ use super::cells::{Beats, Cells, Fixed, Lives, Opening, Outset};
 use crate::features::Failure;
 use crate::world::{Control, Subject};
 
-/// One station's frames, or its noise, in the slots of one colour and phase.
+/// One station's frames, or its noise, in the slots of one colour.
 pub(crate) struct Voice {
     pub station: StationId,
-    pub phase: usize,
     pub colour: usize,
     pub range: u16,
     pub is_frame: bool,
@@ -113,10 +112,10 @@ impl<'a> CellRun<'a> {
         self.cells.index(voice.station).is_none()
     }
 
-    /// The slots of a voice's colour and phase in which its station has power.
+    /// The slots of a voice's colour in which its station has power.
     pub fn on_air(&self, voice: &Voice) -> Beats {
         let (mut beats, colours) = (self.cells.no_beats(), self.cells.colours());
-        for opening in (self.cells.openings.iter()).filter(|it| it.phase == voice.phase) {
+        for opening in &self.cells.openings {
             let slots = self.slots_on_air(voice.station, opening);
             opening.add(
                 0..slots.saturating_sub(voice.colour).div_ceil(colours),
@@ -193,24 +192,22 @@ impl<'a> CellRun<'a> {
         let ghosts = ghosts.then(|| Lives::of(cells, &[]));
         let mut openings = cells.openings.iter().peekable();
         for block in cells.timetable.blocks() {
-            let Some(&&Opening { phase, .. }) = openings.peek() else {
+            if openings.peek().is_none() {
                 break;
-            };
+            }
             let lives = ghosts.as_ref().unwrap_or(&self.lives);
             match block.stage {
                 Stage::RollCall
                 | Stage::Verdicts
                 | Stage::Raises
-                | Stage::Heartbeat
                 | Stage::CallRequests
                 | Stage::Acknowledgements => {
                     fixed.begin(block);
-                    fixed.confer(block, lives, phase, rng);
+                    fixed.confer(block, lives, rng);
                 }
                 Stage::Invitations | Stage::Echoes => {
                     fixed.begin(block);
-                    (crowds.iter_mut())
-                        .for_each(|it| self.invite(it, &fixed, block, (lives, phase)));
+                    (crowds.iter_mut()).for_each(|it| self.invite(it, &fixed, block, lives));
                 }
                 _ => {}
             }
@@ -237,7 +234,7 @@ impl<'a> CellRun<'a> {
                 }
             }
             let full = (self.subject.conditions.control).map_or(FULL_RANGE, Control::rover_range);
-            let has_noise = !(self.has(Control::HalfVote) && block.stage == Stage::Poll);
+            let has_noise = !(self.has(Control::NoNoise) && block.stage == Stage::Blobs);
             for crowd in &mut crowds {
                 for (id, plan) in crowd.plans(block, &fixed.draws) {
                     let range = |(), is_frame| full * u16::from(is_frame || has_noise);
@@ -281,19 +278,13 @@ impl<'a> CellRun<'a> {
         }
     }
 
-    fn invite(
-        &self,
-        crowd: &mut Crowd,
-        fixed: &Fixed,
-        block: &Block,
-        (lives, phase): (&Lives, usize),
-    ) {
+    fn invite(&self, crowd: &mut Crowd, fixed: &Fixed, block: &Block, lives: &Lives) {
         let (listener, id) = (crowd.listener, self.cells.id(crowd.listener));
         for (slot, act) in (block.first_slot..).zip(fixed.plan(listener)) {
             if let Act::Frame(step) = act {
                 let range = f64::from(self.outset.range(listener, step)) * self.invitation_share();
                 crowd.invite(block, |it| {
-                    f64::from(it.needs) <= range && lives.passes(phase, slot, [id, it.station])
+                    f64::from(it.needs) <= range && lives.passes(slot, [id, it.station])
                 });
             }
         }
@@ -318,7 +309,7 @@ impl<'a> CellRun<'a> {
             design.ladder().short_of(design.range_m),
         );
         let call_if = |calls: bool| call.filter(|_| calls).map_or(Act::Sleep, Act::Frame);
-        let is_down = |index| self.lives.on_air[opening.phase][usize::from(cells.id(index))] == 0;
+        let is_down = |index| self.lives.on_air[usize::from(cells.id(index))] == 0;
         for (offset, act) in plan.iter_mut().enumerate() {
             let (round, colour) = (offset / cells.colours(), offset % cells.colours());
             let cell = self.cell_of(cells.id(index), colour);
@@ -329,7 +320,7 @@ impl<'a> CellRun<'a> {
                     false => Act::Sleep,
                 },
                 (Control::DeadListener, Some(listener)) if is_down(listener) => Act::Sleep,
-                (Control::FixedPoll, Some(listener)) if block.stage == Stage::Poll => {
+                (Control::FixedPoll, Some(listener)) if block.stage == Stage::Blobs => {
                     call_if(listener == index && round % 2 == 0)
                 }
                 (Control::SharedLevel, Some(listener)) => {
@@ -343,8 +334,8 @@ impl<'a> CellRun<'a> {
     }
 
     /// How many of a block's slots pass before a station's radio is silent.
-    fn slots_on_air(&self, id: StationId, Opening { block, phase, .. }: &Opening) -> usize {
-        match self.lives.on_air[*phase][usize::from(id)] {
+    fn slots_on_air(&self, id: StationId, Opening { block, .. }: &Opening) -> usize {
+        match self.lives.on_air[usize::from(id)] {
             0 if self.has(Control::StaleRelay) && self.cells.index(id).is_some() => block.slots,
             end => end
                 .saturating_sub(block.first_slot)
@@ -361,7 +352,7 @@ impl<'a> CellRun<'a> {
         plan: &[Act<Power>],
         range: impl Fn(Power, bool) -> u16,
     ) {
-        let (cells, phase) = (self.cells, opening.phase);
+        let cells = self.cells;
         let acts = plan[..self.slots_on_air(station, opening)].iter();
         let voices = &mut self.voices[usize::from(station)];
         for (round, &act) in acts.skip(colour).step_by(cells.colours()).enumerate() {
@@ -370,14 +361,12 @@ impl<'a> CellRun<'a> {
             };
             let is_frame = matches!(act, Act::Frame(_));
             let range = range(power, is_frame);
-            let is_same = |it: &Voice| {
-                (it.phase, it.colour, it.range, it.is_frame) == (phase, colour, range, is_frame)
-            };
+            let is_same =
+                |it: &Voice| (it.colour, it.range, it.is_frame) == (colour, range, is_frame);
             let voice = match voices.iter().rposition(is_same) {
                 Some(found) => &mut voices[found],
                 None => voices.push_mut(Voice {
                     station,
-                    phase,
                     colour,
                     range,
                     is_frame,

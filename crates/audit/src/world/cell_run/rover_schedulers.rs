@@ -1,7 +1,7 @@
 //! The rovers of one cell.
 //!
 //! Who speaks in a slot is the core's [`RoverScheduler`]. Reservations are modelled, so that rovers speak as much as
-//! real ones ever may: each seeks one in every cell that invites it, each votes, and the first has a
+//! real ones ever may: each seeks one in every cell that invites it, and the first has a
 //! blob.
 
 use quiet_mesh_core::fence::Index;
@@ -71,16 +71,11 @@ impl<'a> Crowd<'a> {
         draws: &dyn CellDraws,
     ) -> Vec<(StationId, Vec<Act<()>>)> {
         let plan = |(path, rover_scheduler): &(RadioPath, RoverScheduler)| {
-            let reservations = self.admitted;
-            let reservation = self.heard[..reservations]
+            let reservation = self.heard[..self.admitted]
                 .iter()
                 .position(|&it| it == path.station);
             let turns = match (block.stage, reservation) {
                 (Stage::Contest, None) => Turns::Contending,
-                (Stage::Poll, Some(reservation)) => Turns::Admitted {
-                    reservation,
-                    reservations,
-                },
                 (Stage::Blobs, Some(reservation)) if self.cells.timetable.load().shares_blobs => {
                     Turns::Shared { reservation }
                 }

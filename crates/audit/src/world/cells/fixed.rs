@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 
 use quiet_mesh_core::fence::access::{Act, CellDraws};
 use quiet_mesh_core::fence::timetable::{Block, Law, Round};
-use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Text};
+use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Text, VoterEntry};
 use quiet_mesh_core::fence::{Index, LinkEstimates, Step};
 use quiet_mesh_core::{Draws, Run, Slot};
 use rand::prelude::*;
@@ -52,11 +52,11 @@ impl CellDraws for Rounds {
 struct NoDrafter;
 
 impl Drafter for NoDrafter {
-    fn draft(&self, _: &Gather) -> Text {
+    fn draft(&self, _: &[VoterEntry], _: &Gather) -> Text {
         Text::Report(Vec::new())
     }
 
-    fn is_quorum(&self, _: &[u8], _: &Gather) -> bool {
+    fn is_quorum(&self, _: &[u8], _: &[Index]) -> bool {
         false
     }
 }
@@ -107,15 +107,15 @@ impl<'a> Fixed<'a> {
         relay.map_or_else(Vec::new, |it| it.plan(&self.draws))
     }
 
-    /// Plays a block of `phase` in which they speak to each other.
-    pub fn confer(&mut self, block: &Block, lives: &Lives, phase: usize, rng: &mut SmallRng) {
+    /// Plays a block in which they speak to each other.
+    pub fn confer(&mut self, block: &Block, lives: &Lives, rng: &mut SmallRng) {
         let (cells, outset) = (self.cells, self.outset);
         let plans = Vec::from_iter((0..self.relays.len()).map(|it| self.plan(it as Index)));
         let slot = |offset: usize| block.first_slot + offset as Slot;
         // Each has its slot and receiver, and then its sender and the loss on the way.
         let mut arrivals = Vec::new();
         for ((from, plan), paths) in (0..).zip(&plans).zip(&outset.paths) {
-            let end = lives.running[phase][usize::from(cells.id(from))];
+            let end = lives.running[usize::from(cells.id(from))];
             for (offset, act) in plan.iter().enumerate().take_while(|it| slot(it.0) < end) {
                 let &Act::Frame(step) = act else { continue };
                 let range = outset.range(from, step);
@@ -131,7 +131,7 @@ impl<'a> Fixed<'a> {
         let mut body = vec![0; block.body_len];
         for together in arrivals.chunk_by(|a, b| a.0 == b.0) {
             if let [((offset, to), from, loss)] = *together
-                && lives.passes(phase, slot(offset), [from, to].map(|it| cells.id(it)))
+                && lives.passes(slot(offset), [from, to].map(|it| cells.id(it)))
                 && !rng.random_bool(loss)
             {
                 body.fill(0);

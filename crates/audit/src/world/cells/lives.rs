@@ -1,19 +1,20 @@
-//! Who is up in each phase of a run, and until when.
+//! Who is up in a run's cells, and until when.
 
 use std::ops::Range;
 
+use quiet_mesh_core::fence::timetable::Stage;
 use quiet_mesh_core::{Slot, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind};
 
 use super::Cells;
 use crate::features::ALL_PARTS;
 
-/// For each phase and station, how long it lasts. That is 0 if it misses the roll call.
+/// For each station, how long it lasts. That is 0 if it misses the roll call.
 pub(crate) struct Lives {
     /// The first slot in which its process is not running.
-    pub(in crate::world) running: Vec<Vec<Slot>>,
+    pub(in crate::world) running: Vec<Slot>,
     /// The first in which its radio is silent.
-    pub(in crate::world) on_air: Vec<Vec<Slot>>,
+    pub(in crate::world) on_air: Vec<Slot>,
     /// When some stations have no links with the rest.
     cuts: Vec<(Range<Slot>, Vec<StationId>)>,
 }
@@ -23,7 +24,8 @@ impl Lives {
     /// station's radio plays out what it has pledged.
     pub fn of(cells: &Cells, faults: &[Fault]) -> Self {
         let timing = &cells.timing;
-        let mut running = vec![vec![Slot::MAX; cells.indices.len()]; cells.roll_calls.len()];
+        let mut running = vec![Slot::MAX; cells.indices.len()];
+        let start = cells.first_slot(Stage::RollCall, 0);
         let (mut on_air, mut cuts) = (running.clone(), Vec::new());
         for fault in faults {
             let sudden = fault.kind == FaultKind::Outage;
@@ -37,16 +39,14 @@ impl Lives {
                 cuts.push((from..until, fault.stations.clone()));
                 continue;
             }
-            for (phase, start) in cells.roll_calls.iter().map(|it| it.first_slot).enumerate() {
-                for &id in &fault.stations {
-                    let (is_fixed, id) = (cells.index(id).is_some(), usize::from(id));
-                    // A rover that has restarted has lost its reservation.
-                    if until > start || !is_fixed {
-                        let end = if from <= start { 0 } else { from };
-                        running[phase][id] = running[phase][id].min(end);
-                        if sudden || end == 0 || !is_fixed {
-                            on_air[phase][id] = on_air[phase][id].min(end);
-                        }
+            for &id in &fault.stations {
+                let (is_fixed, id) = (cells.index(id).is_some(), usize::from(id));
+                // A rover that has restarted has lost its reservation.
+                if until > start || !is_fixed {
+                    let end = if from <= start { 0 } else { from };
+                    running[id] = running[id].min(end);
+                    if sudden || end == 0 || !is_fixed {
+                        on_air[id] = on_air[id].min(end);
                     }
                 }
             }
@@ -59,21 +59,16 @@ impl Lives {
     }
 
     /// Whether a frame that `from` sends in a slot is one of its own, and `to` can take it.
-    pub(in crate::world) fn passes(
-        &self,
-        phase: usize,
-        slot: Slot,
-        [from, to]: [StationId; 2],
-    ) -> bool {
+    pub(in crate::world) fn passes(&self, slot: Slot, [from, to]: [StationId; 2]) -> bool {
         let parts = |(span, side): &(Range<Slot>, Vec<StationId>)| {
             span.contains(&slot) && side.contains(&from) != side.contains(&to)
         };
-        let runs = |id: StationId| slot < self.running[phase][usize::from(id)];
+        let runs = |id: StationId| slot < self.running[usize::from(id)];
         runs(from) && runs(to) && !self.cuts.iter().any(parts)
     }
 
     /// If a station is ever silent in a cell: a bit for each part throughout which it is, and
-    /// whether it fell silent after a roll call.
+    /// whether it fell silent after the roll call.
     pub(in crate::world) fn silence(
         &self,
         cells: &Cells,
@@ -81,7 +76,7 @@ impl Lives {
     ) -> Option<(u8, bool)> {
         let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
         for it in &cells.openings {
-            let end = self.on_air[it.phase][usize::from(station)];
+            let end = self.on_air[usize::from(station)];
             let is_short = end < it.block.first_slot + it.block.slots as Slot;
             is_cut_short |= is_short;
             is_sudden |= is_short && end > 0;
@@ -92,6 +87,6 @@ impl Lives {
 
     /// Whether a station is on the air from start to end.
     pub(in crate::world) fn never_fails(&self, station: StationId) -> bool {
-        (self.on_air.iter()).all(|it| it[usize::from(station)] == Slot::MAX)
+        self.on_air[usize::from(station)] == Slot::MAX
     }
 }

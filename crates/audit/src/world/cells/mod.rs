@@ -25,7 +25,7 @@ pub(super) use outset::Outset;
 pub(super) use season::Season;
 
 /// A set of one colour's slots. The first part is the start of the contests, when most rovers
-/// contend, and the others are the rest of them, the blobs and the poll.
+/// contend, and the others are their second quarter, their second half and the blobs.
 pub(crate) type Beats = Vec<Slots>;
 
 /// The public side of a run on cells.
@@ -39,8 +39,6 @@ pub(crate) struct Cells {
     pub calls_for: Vec<Vec<Option<Index>>>,
     /// By index, the stations that answer a listener.
     pub rolls: Vec<Vec<Index>>,
-    /// The roll call and the heartbeat. Each begins a **phase**, until whose end its promises hold.
-    pub roll_calls: Vec<Block>,
     pub openings: Vec<Opening>,
     /// The length of any [`Beats`].
     pub words: usize,
@@ -49,7 +47,6 @@ pub(crate) struct Cells {
 /// A block in which cells are open. The colours take turns, so each **round** has a slot for each.
 pub(crate) struct Opening {
     pub block: Block,
-    pub phase: usize,
     pub part: usize,
     /// The rounds of its part that come before it.
     first_round: usize,
@@ -76,18 +73,14 @@ impl Cells {
         let timetable = timetable.context("the class has no fence")?;
         let blocks = || timetable.blocks().iter().copied();
         let contests = blocks().filter(|it| it.stage == Stage::Contest).count();
-        let (mut roll_calls, mut openings, mut rounds) = (Vec::new(), Vec::new(), [0; PARTS]);
+        let (mut openings, mut rounds) = (Vec::new(), [0; PARTS]);
         for block in blocks().filter(|it| it.stage.opens_cells()) {
-            roll_calls.push(timetable.blocks()[block.roll_call]);
-            roll_calls.dedup();
             let part = match block.stage {
-                Stage::Contest => usize::from(4 * block.nth >= contests),
-                Stage::Poll => 3,
-                _ => 2,
+                Stage::Contest => (4 * block.nth / contests).min(2),
+                _ => 3,
             };
             openings.push(Opening {
                 block,
-                phase: roll_calls.len() - 1,
                 part,
                 first_round: rounds[part],
             });
@@ -113,7 +106,6 @@ impl Cells {
             indices,
             calls_for,
             rolls,
-            roll_calls,
             openings,
         })
     }

@@ -68,7 +68,7 @@ impl Season {
                     blocks.filter(|it| [Stage::RollCall, Stage::Verdicts].contains(&it.stage))
                 {
                     fixed.begin(block);
-                    fixed.confer(block, &lives, 0, rng);
+                    fixed.confer(block, &lives, rng);
                 }
                 // Each judges its place as the raises begin.
                 let mut blocks = cells.timetable.blocks().iter();

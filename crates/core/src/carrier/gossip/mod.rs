@@ -55,13 +55,11 @@ impl Carrier for Gossiper {
             let why_not = round.why_not(&self.snapshot).map(WhyNot::into_stall);
             let (stall, awaited) = why_not.unwrap_or((Stall::TooFewVotes, Vec::new()));
             RunReport {
-                run: round.run,
                 stall: (!round.is_decided()).then_some(stall),
                 rovers_heard: Some(round.progress().entries),
                 rovers_needed: round.rovers_needed(&self.snapshot),
-                relays_down: None,
                 awaited,
-                batteries: Vec::new(),
+                ..RunReport::new(round.run)
             }
         });
     }

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use super::detour::detour;
 use super::{Act, CellDraws, RollCall};
 use crate::Slot;
-use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, POOLERS, RAISES, Stage, Timetable};
+use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, POOLERS, Stage, Timetable};
 use crate::fence::{Answer, Caller, Cell, Index, LinkEstimates, Opening, Step};
 
 /// A call request and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -58,10 +58,9 @@ pub struct RelayScheduler {
     is_proposer: bool,
 }
 
-/// All that rests on one roll call or heartbeat.
+/// All that rests on the roll call.
 #[derive(Clone, Default)]
 struct Pledges {
-    roll_call: usize,
     /// What each station has added to its cover over this one's cell.
     added: BTreeMap<Index, u8>,
     opening: Option<Opening>,
@@ -101,12 +100,6 @@ impl RelayScheduler {
     /// Call it before anything else in a block. A station that was paused may skip any.
     pub fn begin(&mut self, block: &Block) {
         let (layout, station) = (&self.layout, self.station);
-        if self.pledges.roll_call != block.roll_call {
-            self.pledges = Pledges {
-                roll_call: block.roll_call,
-                ..Pledges::default()
-            };
-        }
         if block.stage == Stage::RollCall {
             self.roll_call = RollCall::new(layout.clone(), station, &self.link_estimates);
         }
@@ -126,24 +119,16 @@ impl RelayScheduler {
             1 => Stage::Invitations,
             _ => Stage::CallRequests,
         };
-        // It asks after the roll call, and for more after the heartbeat if covers have failed.
-        if matches!(
-            (block.stage, block.nth),
-            (Stage::Verdicts, _) | (Stage::Raises, RAISES)
-        ) {
-            let is_up = |it| block.nth == 0 || self.pledges.added.contains_key(&it);
-            if let Some((cell, deaf)) = self.cell(|it, answer| is_up(it).then_some(answer)) {
-                let raise = cell.best_raise(deaf).max(self.raise());
-                let plea = (block.nth == 0).then(|| cell.plea(deaf)).flatten();
+        if block.stage == Stage::Verdicts {
+            if let Some((cell, deaf)) = self.cell(|_, answer| answer) {
+                let (raise, plea) = (cell.best_raise(deaf).max(self.raise()), cell.plea(deaf));
                 self.pleads = plea.is_some();
                 self.asked.insert(station, plea.unwrap_or(raise));
             }
         } else if block.stage == deciding {
-            // After the heartbeat, only those that were heard in it have promised anything.
             let cell = self.cell(|station, answer| {
-                let added = self.pledges.added.get(&station).copied();
-                let headroom = added.or((block.nth == 0).then_some(0))?;
-                Some(Answer { headroom, ..answer })
+                let headroom = self.pledges.added.get(&station).copied().unwrap_or(0);
+                Answer { headroom, ..answer }
             });
             self.pledges.opening = cell.and_then(|(cell, deaf)| {
                 // One that was silent in the raises has likely died, so it is the last to be asked to call.
@@ -169,10 +154,10 @@ impl RelayScheduler {
     }
 
     /// Its cell with the answers as they are `promised`, and a bit for each station that is deaf.
-    fn cell(&self, promised: impl Fn(Index, Answer) -> Option<Answer>) -> Option<(Cell, u32)> {
+    fn cell(&self, promised: impl Fn(Index, Answer) -> Answer) -> Option<(Cell, u32)> {
         let colour =
             (self.layout.colour(self.station)).filter(|_| !self.link_estimates.has_moved())?;
-        let answer = |it| promised(it, self.roll_call.answer_of(it)?);
+        let answer = |it| Some(promised(it, self.roll_call.answer_of(it)?));
         let roll = self
             .layout
             .roll(self.station)
@@ -280,8 +265,8 @@ impl RelayScheduler {
     }
 
     /// Takes the outcome of the offers, which goes by what each acceptor has heard of fixed stations.
-    pub fn make_proposer(&mut self) {
-        self.is_proposer = true;
+    pub fn set_proposer(&mut self, is_proposer: bool) {
+        self.is_proposer = is_proposer;
     }
 
     /// What the radio does in each slot of `block`, under the run's `draws`.
@@ -291,10 +276,6 @@ impl RelayScheduler {
         block: &Block,
         draws: &dyn CellDraws,
     ) -> Vec<Act<Step>> {
-        assert_eq!(
-            block.roll_call, self.pledges.roll_call,
-            "the block has begun"
-        );
         let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
         let design = layout.fence().design;
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
@@ -320,6 +301,7 @@ impl RelayScheduler {
             let is_due = layout.heartbeat_slot(self.station) == offset % shape.heartbeat_slots;
             or_listen(is_due.then_some(top))
         };
+        let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
             (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
@@ -334,7 +316,7 @@ impl RelayScheduler {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),
                 },
-                Stage::Raises | Stage::Watch | Stage::Heartbeat => in_heartbeat(offset),
+                Stage::Raises | Stage::Watch => in_heartbeat(offset),
                 // Only guards reach one that stands between two floors.
                 Stage::Beacon if block.slots >= shape.heartbeat_slots => in_heartbeat(offset),
                 Stage::Verdicts | Stage::Beacon => {
@@ -361,7 +343,7 @@ impl RelayScheduler {
                     let is_due = layout.echo_slot(self.station) == Some(offset % shape.echo_slots);
                     (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
                 }
-                Stage::Contest | Stage::Blobs | Stage::Poll => match (open, call_request) {
+                Stage::Contest | Stage::Blobs => match (open, call_request) {
                     (Some(open), _) if own_colour == Some(colour) => {
                         match calls(offset, self.station, self.salt, 0) {
                             true => Act::Frame(open.call),
@@ -380,14 +362,19 @@ impl RelayScheduler {
                 Stage::Pool => as_acceptor(&|it| it.place_among_live == offset % POOLERS),
                 Stage::Offers | Stage::Locks => as_acceptor(&|it| it.place == offset % ACCEPTORS),
                 Stage::Launch => or_listen(self.is_proposer.then_some(top)),
+                // A guard may have no turn before the waves have passed it, so each station first has a slot.
+                Stage::VoterEntries | Stage::Count => {
+                    match offset.checked_sub(shape.heartbeat_slots) {
+                        None => in_heartbeat(offset),
+                        Some(since) => or_listen(has_turn(!since).then_some(top)),
+                    }
+                }
                 Stage::Naming
                 | Stage::Reports
                 | Stage::Gather
                 | Stage::Spread
-                | Stage::Count
                 | Stage::Decision
                 | Stage::Delivery => {
-                    let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
                     // Inward, each listener first has turns of its own.
                     or_listen(match offset.checked_sub(shape.first_turns()) {
                         _ if !block.stage.is_inward() => has_turn(offset).then_some(top),

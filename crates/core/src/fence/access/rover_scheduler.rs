@@ -12,21 +12,11 @@ use crate::fence::timetable::{Block, Round, Stage, Timetable, Voice};
 /// `travel_m` is how far a rover may move in them.
 const INVITED_CONTESTS: usize = 2;
 
-/// How often a reservation answers one poll, if that has the time.
-const LAPS: usize = 3;
-
 /// When a rover takes part in one cell's block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turns {
     /// In every round of a contest, under its number on the roster.
     Contending,
-    /// In the turns of one of so many reservations. No other rover may have it.
-    Admitted {
-        /// Its own.
-        reservation: usize,
-        /// All that the listener has given.
-        reservations: usize,
-    },
     /// In every turn. No other rover may have been granted them.
     Granted,
     /// In one turn of each round of the cell's reservations, for as long as the block lasts.
@@ -97,12 +87,12 @@ impl RoverScheduler {
         );
     }
 
-    /// The listener whose cell it is in at this `offset` of a contest or a poll.
+    /// The listener whose cell it is in at this `offset` of a contest or the blobs.
     pub fn listener_at(&self, offset: usize) -> Option<Index> {
         Some(self.invitations.get(&(offset % self.colours))?.listener)
     }
 
-    /// What the rover does in each slot of a contest or a poll. It is asked for its `turns` in the cell
+    /// What the rover does in each slot of a contest or the blobs. It is asked for its `turns` in the cell
     /// of each listener and salt, and may leave any out: a law holds for every crowd.
     pub fn plan(
         &self,
@@ -119,8 +109,7 @@ impl RoverScheduler {
             } else {
                 0
             };
-            let is_fresh =
-                it.heard.roll_call == block.roll_call && block.nth < first + INVITED_CONTESTS;
+            let is_fresh = block.nth < first + INVITED_CONTESTS;
             let Some(turns) = turns(it.listener, it.salt).filter(|_| is_fresh) else {
                 continue;
             };
@@ -140,10 +129,6 @@ impl RoverScheduler {
             ) in offsets.zip(choices.unwrap_or_default())
             {
                 let takes_part = match turns {
-                    Turns::Admitted {
-                        reservation,
-                        reservations,
-                    } => turn < LAPS * reservations && turn % reservations == reservation,
                     Turns::Shared { reservation } => turn % timetable.reservations() == reservation,
                     Turns::Contending | Turns::Granted => true,
                 };

@@ -15,7 +15,10 @@ pub(crate) enum Kind {
     Orders,
     State,
     Announcement,
+    /// A rover's copy, which serves only a recovery.
     Snapshot,
+    /// A relay's copy, for acceptors that lack it.
+    Replica,
 }
 
 /// Names a blob. Of one kind, the greatest key goes first.
@@ -33,12 +36,13 @@ pub(crate) struct BlobShare {
 }
 
 impl Kind {
-    pub(super) const ALL: [Kind; 5] = [
+    pub(super) const ALL: [Kind; 6] = [
         Kind::Results,
         Kind::Orders,
         Kind::State,
         Kind::Announcement,
         Kind::Snapshot,
+        Kind::Replica,
     ];
 
     pub fn label(self, key: u64) -> Label {

@@ -90,34 +90,6 @@ impl Frame for Invitation {
     }
 }
 
-/// Its invitation to the poll, which is padded to the length of the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct PollInvitation {
-    pub salt: u64,
-    /// Those that it has given, and that the poll goes round.
-    pub reservations: usize,
-}
-
-impl Frame for PollInvitation {
-    fn bits(format: &Format) -> u32 {
-        Invitation::bits(format)
-    }
-
-    fn emit(&self, _: &Format, bits: &mut BitWriter) {
-        bits.put(self.salt, WORD);
-        bits.put(self.reservations as u64, WORD);
-    }
-
-    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        let (salt, given) = (bits.take(WORD)?, bits.take(WORD)?);
-        if given > format.reservations as u64 {
-            return Err(Malformed::OutOfRange);
-        }
-        let reservations = given as usize;
-        Ok(PollInvitation { salt, reservations })
-    }
-}
-
 /// A rover's frame in a contest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
@@ -166,19 +138,15 @@ impl Frame for Entry {
 pub(crate) struct Echo {
     /// The [head](Ask::head) of the oldest ask that it knows of, or zeros.
     pub oldest_ask: [u8; 3],
-    /// Whether rovers that have a reservation elsewhere may seek one here too.
-    pub has_room: bool,
     /// The reservation that has the blobs.
     pub granted: Option<usize>,
-    /// Whether another reservation wanted them as much.
-    pub is_contested: bool,
     /// At most [`ECHOED`].
     pub admitted: Vec<Admission>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Admission {
-    /// All who come after the reservations are gone share the next number, which no poll has.
+    /// All who come after the reservations are gone share the next number, which has no blobs.
     pub reservation: usize,
     pub rover: Sign,
 }
@@ -186,14 +154,12 @@ pub(crate) struct Admission {
 impl Frame for Echo {
     fn bits(format: &Format) -> u32 {
         let reservation = format.reservation_bits();
-        3 * u8::BITS + 1 + reservation + 1 + ECHOED as u32 * (reservation + Sign::BITS)
+        3 * u8::BITS + reservation + ECHOED as u32 * (reservation + Sign::BITS)
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         (self.oldest_ask.iter()).for_each(|&it| bits.put(it.into(), u8::BITS));
-        bits.put(self.has_room.into(), 1);
         emit_optional(self.granted, format.reservation_bits(), bits);
-        bits.put(self.is_contested.into(), 1);
         for admission in &self.admitted {
             emit_optional(Some(admission.reservation), format.reservation_bits(), bits);
             admission.rover.emit(bits);
@@ -205,9 +171,7 @@ impl Frame for Echo {
         let [a, b, c, ..] = bits.take(3 * u8::BITS)?.to_le_bytes();
         let mut echo = Echo {
             oldest_ask: [a, b, c],
-            has_room: bits.take_flag()?,
             granted: parse_optional(reservations, width, bits)?,
-            is_contested: bits.take_flag()?,
             admitted: Vec::new(),
         };
         while echo.admitted.len() < ECHOED
@@ -239,9 +203,4 @@ impl Frame for CellBlob {
         let blob = BlobShare::parse(format, bits)?;
         Ok(CellBlob { blob })
     }
-}
-
-frame_without_fields! {
-    /// A rover's word in the poll that it has saved the proposal that this is sealed for.
-    Vote
 }

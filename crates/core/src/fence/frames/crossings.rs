@@ -13,7 +13,7 @@ const HEAD: u32 = DISTANCE + 1;
 
 const PROGRESS: u32 = 13;
 
-/// The bits for rows in a [`Gathered`] or a [`Count`] of `body_len` bytes.
+/// The bits for rows in a [`Gathered`] of `body_len` bytes.
 pub(crate) fn row_room(body_len: usize) -> Option<usize> {
     (8 * body_len).checked_sub((Sign::BITS + HEAD + RowList::HEAD) as usize)
 }
@@ -26,12 +26,6 @@ fn bytes_after(head: u32, body_len: usize) -> Option<usize> {
 fn emit_head(distance: u16, has_blob: bool, bits: &mut BitWriter) {
     bits.put(distance.into(), DISTANCE);
     bits.put(has_blob.into(), 1);
-}
-
-/// The distance, in a frame that has only one kind of cargo.
-fn parse_head(has_blob: bool, bits: &mut BitReader) -> Result<u16, Malformed> {
-    let distance = bits.take(DISTANCE)? as u16;
-    ((bits.take_flag()? == has_blob).then_some(distance)).ok_or(Malformed::OutOfRange)
 }
 
 /// A relay's frame in the reports, the gather and the pool.
@@ -63,7 +57,7 @@ impl Frame for Gathered {
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         emit_head(self.distance, matches!(self.cargo, Cargo::Blob(_)), bits);
         match &self.cargo {
-            Cargo::Rows(rows) => rows.emit(RowNumbers::of_entries(format), bits),
+            Cargo::Rows(rows) => rows.emit(RowNumbers::of(format), bits),
             Cargo::Blob(blob) => blob.emit(bits),
         }
     }
@@ -72,7 +66,7 @@ impl Frame for Gathered {
         Ok(Gathered {
             distance: bits.take(DISTANCE)? as u16,
             cargo: match bits.take_flag()? {
-                false => Cargo::Rows(RowList::parse(RowNumbers::of_entries(format), bits)?),
+                false => Cargo::Rows(RowList::parse(RowNumbers::of(format), bits)?),
                 true => Cargo::Blob(BlobShare::parse(format, bits)?),
             },
         })
@@ -99,11 +93,11 @@ impl Frame for Lacked {
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
-        self.rows.emit(RowNumbers::of_entries(format), bits);
+        self.rows.emit(RowNumbers::of(format), bits);
     }
 
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        let rows = RowList::parse(RowNumbers::of_entries(format), bits)?;
+        let rows = RowList::parse(RowNumbers::of(format), bits)?;
         Ok(Lacked { rows })
     }
 }
@@ -161,33 +155,6 @@ impl Frame for Piece {
     }
 }
 
-/// A relay's frame in the count.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Count {
-    /// How near the root it brings them.
-    pub distance: u16,
-    /// They have no bytes.
-    pub votes: RowList,
-}
-
-impl Frame for Count {
-    fn bits(format: &Format) -> u32 {
-        8 * format.count_len as u32 - Sign::BITS
-    }
-
-    fn emit(&self, format: &Format, bits: &mut BitWriter) {
-        emit_head(self.distance, false, bits);
-        self.votes.emit(RowNumbers::of_votes(format), bits);
-    }
-
-    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        Ok(Count {
-            distance: parse_head(false, bits)?,
-            votes: RowList::parse(RowNumbers::of_votes(format), bits)?,
-        })
-    }
-}
-
 frame_without_fields! {
     /// Says that a quorum has voted for the proposal that it is sealed for.
     Decision
@@ -212,9 +179,12 @@ impl Frame for Delivery {
     }
 
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        Ok(Delivery {
-            distance: parse_head(true, bits)?,
-            blob: BlobShare::parse(format, bits)?,
-        })
+        match Gathered::parse(format, bits)? {
+            Gathered {
+                distance,
+                cargo: Cargo::Blob(blob),
+            } => Ok(Delivery { distance, blob }),
+            Gathered { .. } => Err(Malformed::OutOfRange),
+        }
     }
 }

@@ -38,8 +38,6 @@ pub(crate) struct Format {
     /// The bytes of a piece of a blob, and of a piece of the proposal.
     pub blob_piece_len: usize,
     pub text_piece_len: usize,
-    /// The bytes of a body in the count.
-    pub count_len: usize,
 }
 
 impl Format {

@@ -15,6 +15,7 @@ mod naming;
 mod roll_call;
 mod rows;
 mod sign;
+mod signers;
 #[cfg(test)]
 mod tests;
 
@@ -23,11 +24,8 @@ pub(crate) use ask::Ask;
 pub(crate) use blob_share::{BlobShare, Kind, Label};
 pub(crate) use cell::{
     Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
-    PollInvitation, Vote,
 };
-pub(crate) use crossings::{
-    Cargo, Count, Decision, Delivery, Gathered, Lacked, Piece, TextId, row_room,
-};
+pub(crate) use crossings::{Cargo, Decision, Delivery, Gathered, Lacked, Piece, TextId, row_room};
 pub use format::ACCEPTORS;
 pub(crate) use format::{Format, PASSES};
 pub(crate) use frame::{Frame, Incoming, Outgoing};
@@ -37,3 +35,4 @@ pub use roll_call::Reply;
 pub(crate) use roll_call::{Raise, RollAnswer, Verdict};
 pub(crate) use rows::{ASKS, BATTERY_TURNS, ListSize, Row, RowList, RowNumbers};
 pub use sign::Sign;
+pub(crate) use signers::{Bitmap, Count, Signers, VOTER_ENTRY, VoterEntries, on_page};

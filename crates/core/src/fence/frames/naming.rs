@@ -183,7 +183,7 @@ impl Frame for Naming {
     }
 }
 
-/// A station's frame in the raises that follow the roll call. They give the naming a start.
+/// A station's frame in the raises. They give the naming a start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RaiseAndNaming {
     pub raise: Raise,

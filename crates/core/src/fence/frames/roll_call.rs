@@ -9,7 +9,7 @@ use crate::wire::bits::{BitReader, BitWriter, Malformed};
 
 const HEADROOM: u32 = 5;
 const CHANGE: u32 = 4;
-const MARK: u32 = 7;
+const AGE: u32 = 6;
 const LEVEL: u32 = 5;
 
 /// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
@@ -36,22 +36,22 @@ pub struct Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RollAnswer {
     pub reply: Reply,
-    /// The [mark](Self::mark) of its snapshot, or 0 if it will not need one.
-    pub snapshot_mark: u8,
+    /// The runs since that of its snapshot, up to [`OLD`](Self::OLD).
+    pub snapshot_age: u8,
+    /// Whether it has played the last run from its start.
+    pub is_senior: bool,
     /// Its battery's level, or 0 for none.
     pub battery: u8,
 }
 
 impl RollAnswer {
-    /// Tells the snapshot with this key from the hundred before it. It is never 0.
-    pub fn mark(snapshot: u64) -> u8 {
-        (1 + snapshot.min(1) + snapshot % ((1 << MARK) - 2)) as u8
-    }
+    /// Stands for any greater age, and for no snapshot.
+    pub const OLD: u8 = (1 << AGE) - 1;
 }
 
 impl Frame for RollAnswer {
     fn bits(_: &Format) -> u32 {
-        STEP + (STEP + 1) + HEADROOM + CHANGE + 2 + MARK + LEVEL
+        STEP + (STEP + 1) + HEADROOM + CHANGE + 3 + AGE + LEVEL
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
@@ -66,7 +66,8 @@ impl Frame for RollAnswer {
         );
         bits.put(reply.is_deaf.into(), 1);
         bits.put(reply.has_moved.into(), 1);
-        bits.put(self.snapshot_mark.into(), MARK);
+        bits.put(self.snapshot_age.into(), AGE);
+        bits.put(self.is_senior.into(), 1);
         bits.put(self.battery.into(), LEVEL);
     }
 
@@ -84,7 +85,8 @@ impl Frame for RollAnswer {
         };
         Ok(RollAnswer {
             reply,
-            snapshot_mark: bits.take(MARK)? as u8,
+            snapshot_age: bits.take(AGE)? as u8,
+            is_senior: bits.take_flag()?,
             battery: bits.take(LEVEL)? as u8,
         })
     }
@@ -132,7 +134,7 @@ impl Frame for Verdict {
     }
 }
 
-/// A station's frame in the heartbeat, and in the raises that follow that.
+/// The first part of a station's frame in the raises.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Raise {
     /// The steps by which it asks for its covers to rise.

@@ -1,4 +1,4 @@
-//! A list of rows, as the gather, the pool and the count carry them.
+//! A list of rows, as the gather and the pool carry them.
 
 use alloc::vec::Vec;
 
@@ -31,7 +31,7 @@ pub(crate) struct RowNumbers {
 }
 
 impl RowNumbers {
-    pub fn of_entries(format: &Format) -> RowNumbers {
+    pub fn of(format: &Format) -> RowNumbers {
         let first_station = format.rovers + ASKS + format.stations.div_ceil(BATTERY_TURNS);
         RowNumbers {
             rovers: format.rovers,
@@ -39,20 +39,12 @@ impl RowNumbers {
             end: first_station + format.stations,
         }
     }
-
-    pub fn of_votes(format: &Format) -> RowNumbers {
-        RowNumbers {
-            rovers: format.rovers,
-            first_station: format.rovers,
-            end: format.rovers,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Row<'a> {
     pub number: usize,
-    /// Whether its station holds the root's announcement.
+    /// Whether its rover holds the root's announcement.
     pub is_holder: bool,
     pub bytes: &'a [u8],
 }

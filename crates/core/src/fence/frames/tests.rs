@@ -24,7 +24,6 @@ const FORMAT: Format = Format {
     has_orders: true,
     blob_piece_len: 8,
     text_piece_len: 4,
-    count_len: 18,
 };
 
 const SALT: u64 = 0x0123_4567_89AB_CDEF;
@@ -114,11 +113,10 @@ fn formats() -> impl Strategy<Value = Format> {
         9..=RowList::LONGEST_ROW,
         any::<bool>(),
         1..120usize,
-        15..120usize,
     );
     (fleet, lens).prop_map(|(fleet, lens)| {
         let (stations, rovers, colours, callers, reservations) = fleet;
-        let (roll, longest_row, has_orders, piece_len, count_len) = lens;
+        let (roll, longest_row, has_orders, piece_len) = lens;
         Format {
             stations,
             rovers,
@@ -130,7 +128,6 @@ fn formats() -> impl Strategy<Value = Format> {
             has_orders,
             blob_piece_len: piece_len,
             text_piece_len: piece_len + 3,
-            count_len,
         }
     })
 }
@@ -156,7 +153,8 @@ fn roll_answer() {
     pin(
         RollAnswer {
             reply,
-            snapshot_mark: 77,
+            snapshot_age: 13,
+            is_senior: true,
             battery: 19,
         },
         "51c352d59c",
@@ -168,8 +166,8 @@ fn roll_answer() {
             headroom,
             maybe(-MOST_CHANGE..=MOST_CHANGE),
         );
-        (steps, any::<[bool; 2]>(), any::<u64>(), 0..=21u8).prop_map(
-            |(steps, [is_deaf, has_moved], key, battery)| {
+        (steps, any::<[bool; 3]>(), 0..=RollAnswer::OLD, 0..=21u8).prop_map(
+            |(steps, [is_deaf, has_moved, is_senior], snapshot_age, battery)| {
                 let ((sent_at, cover), headroom, change) = steps;
                 let (sent_at, cover) = (Step(sent_at), cover.map(Step));
                 let reply = Reply {
@@ -182,7 +180,8 @@ fn roll_answer() {
                 };
                 RollAnswer {
                     reply,
-                    snapshot_mark: RollAnswer::mark(key),
+                    snapshot_age,
+                    is_senior,
                     battery,
                 }
             },
@@ -343,13 +342,6 @@ fn call_requests_and_invitations() {
         },
         "efcdab89674523011032547698badcfe2900000001efbe",
     );
-    pin(
-        PollInvitation {
-            salt: SALT,
-            reservations: 37,
-        },
-        "efcdab8967452301250000000000000000000000000000",
-    );
     check(false, |format| {
         let calls = (0..format.stations as Index, any::<u8>()).prop_map(call);
         // A shorter list ends with the padding, which is not written.
@@ -363,16 +355,11 @@ fn call_requests_and_invitations() {
             holdings,
         })
     });
-    check(false, |format| {
-        (any::<u64>(), 0..=format.reservations)
-            .prop_map(|(salt, reservations)| PollInvitation { salt, reservations })
-    });
 }
 
 #[test]
 fn frames_that_are_only_a_sign() {
     pin(Acknowledgement, "");
-    pin(Vote, "");
     pin(Decision, "");
     assert_eq!(
         Incoming::new(&FORMAT, &[0; 2]).err(),
@@ -444,9 +431,7 @@ fn echo() {
     pin(
         Echo {
             oldest_ask: [1, 2, 3],
-            has_room: true,
             granted: Some(9),
-            is_contested: false,
             admitted,
         },
         "01020315c1ca4e557aa053050000000000000000000000",
@@ -455,19 +440,15 @@ fn echo() {
     check(true, |format| {
         let admitted = (0..=format.reservations, signs(format.rovers)).prop_map(admission);
         let fields = (
-            any::<([u8; 3], bool, bool)>(),
+            any::<[u8; 3]>(),
             maybe(0..format.reservations),
             vec(admitted, 0..=ECHOED),
         );
-        fields.prop_map(
-            |((oldest_ask, has_room, is_contested), granted, admitted)| Echo {
-                oldest_ask,
-                has_room,
-                granted,
-                is_contested,
-                admitted,
-            },
-        )
+        fields.prop_map(|(oldest_ask, granted, admitted)| Echo {
+            oldest_ask,
+            granted,
+            admitted,
+        })
     });
 }
 
@@ -648,7 +629,7 @@ fn lists_of_rows() {
             bytes,
         }))
     };
-    let (distance, last_station) = (0x0456, RowNumbers::of_entries(&FORMAT).end - 1);
+    let (distance, last_station) = (0x0456, RowNumbers::of(&FORMAT).end - 1);
     let rows = list(&[
         (17, false, b"ab"),
         (19, true, b"cde"),
@@ -663,19 +644,12 @@ fn lists_of_rows() {
         "56040600046204000b102636788cac0cba0000000000",
     );
     pin(
-        Lacked { rows: bare.clone() },
+        Lacked { rows: bare },
         "0300006000800502d004000000000000000000000000",
-    );
-    pin(
-        Count {
-            distance,
-            votes: bare,
-        },
-        "5604060000c000000b04a009000000",
     );
     check(false, |format| {
         let rows = lists(
-            RowNumbers::of_entries(&format),
+            RowNumbers::of(&format),
             9,
             row_room(Gathered::body_len(&format)).unwrap(),
         );
@@ -685,21 +659,50 @@ fn lists_of_rows() {
         })
     });
     check(false, |format| {
-        lists(
-            RowNumbers::of_entries(&format),
-            0,
-            Lacked::row_room(&format),
+        lists(RowNumbers::of(&format), 0, Lacked::row_room(&format))
+            .prop_map(|rows| Lacked { rows })
+    });
+}
+
+#[test]
+fn voters_entries_and_votes() {
+    fn signers<const BITS: u32>(format: Format) -> impl Strategy<Value = Signers<BITS>> {
+        let members = vec(0..format.stations, 0..40);
+        (any::<u16>(), 0..1u64 << BITS, 0..format.pages(), members).prop_map(
+            move |(distance, statement, page, members)| {
+                let (mut stations, len) = (Bitmap::default(), format.page_len());
+                (members.iter().filter(|&it| it / len == page))
+                    .for_each(|it| stations[it % len / 64] |= 1 << (it % len % 64));
+                Signers {
+                    distance,
+                    statement,
+                    page,
+                    stations,
+                }
+            },
         )
-        .prop_map(|rows| Lacked { rows })
-    });
-    check(false, |format| {
-        let votes = lists(
-            RowNumbers::of_votes(&format),
-            0,
-            row_room(format.count_len).unwrap(),
-        );
-        (any::<u16>(), votes).prop_map(|(distance, votes)| Count { distance, votes })
-    });
+    }
+    let (distance, page, stations) = (0x0456, 0, [0x25, 0, 0, 0, 0, 0, 0, 0]);
+    pin(
+        VoterEntries {
+            distance,
+            statement: DIGEST >> 8,
+            page,
+            stations,
+        },
+        "560432547698badcfe25",
+    );
+    pin(
+        Count {
+            distance,
+            statement: 0,
+            page,
+            stations,
+        },
+        "560425",
+    );
+    check(false, signers::<VOTER_ENTRY>);
+    check(false, signers::<0>);
 }
 
 /// Each would index a table of the hearer's.
@@ -730,10 +733,6 @@ fn a_number_that_the_fleet_lacks_is_refused() {
             step: Step(0),
         }],
     });
-    refused(PollInvitation {
-        salt: 0,
-        reservations: 41,
-    });
     refused(Entry {
         urgency: 0,
         is_holder: false,
@@ -745,12 +744,11 @@ fn a_number_that_the_fleet_lacks_is_refused() {
         lockers: 1 << ACCEPTORS,
     });
     let row = Row {
-        number: FORMAT.rovers,
+        number: RowNumbers::of(&FORMAT).end,
         is_holder: false,
         bytes: &[],
     };
-    refused(Count {
-        distance: 0,
-        votes: RowList::from_iter([row]),
+    refused(Lacked {
+        rows: RowList::from_iter([row]),
     });
 }

@@ -7,7 +7,7 @@ use super::law::Law;
 use super::load::{ANNOUNCEMENT_LEN, Load};
 use super::shape::Shape;
 use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, ROUNDS, SLOTS_A_HOP, Sizing};
-use super::stage::{Block, RAISES, Stage};
+use super::stage::{Block, Stage};
 use super::waves::CYCLE;
 use crate::fence::ROLL;
 use crate::fence::frames::{self, ACCEPTORS, Format, Frame, PASSES, RowList};
@@ -15,6 +15,12 @@ use crate::{Run, Slot, TAG_LEN};
 
 /// How often a call request, its acknowledgement and an invitation are sent.
 const REPEATS: usize = 3;
+
+/// The blocks of raises.
+const RAISES: usize = 2;
+
+/// The different entries of voters that all have time to cross. Most runs have two or three.
+const VOTER_ENTRIES: usize = 4;
 
 /// The contests between two reports.
 const CONTESTS_A_REPORT: usize = 5;
@@ -26,8 +32,6 @@ pub struct Timetable {
     format: Format,
     contests: usize,
     budget: Budget,
-    /// The frames that all votes fill.
-    vote_frames: usize,
     least_pace: usize,
     blocks: Vec<Block>,
 }
@@ -36,7 +40,7 @@ impl Timetable {
     /// None if the radio's frames are too short.
     pub fn new(shape: Shape, load: Load) -> Option<Timetable> {
         let sizing = Sizing::new(shape, load);
-        let (budget, spread, count) = (sizing.budget()?, sizing.spread()?, sizing.count()?);
+        let (budget, spread) = (sizing.budget()?, sizing.spread()?);
         let mut it = Timetable {
             sizing,
             format: Format {
@@ -50,11 +54,9 @@ impl Timetable {
                 has_orders: load.bundle_len > 0,
                 blob_piece_len: budget.piece_len,
                 text_piece_len: spread.piece_len,
-                count_len: count.body_len,
             },
             contests: sizing.contests(),
             budget,
-            vote_frames: count.frames,
             // A third more, since frames are lost.
             least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
             blocks: Vec::new(),
@@ -63,13 +65,10 @@ impl Timetable {
         it.name_acceptors();
         it.take_entries();
         it.gather();
-        it.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
-        it.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
-        it.push::<frames::Piece>(Stage::Launch, spread.launch_slots);
+        it.choose_proposal(spread.pieces);
         it.cross::<frames::Piece>(Stage::Spread, spread.slots, spread.slots);
         it.silence();
-        it.take_votes();
-        it.cross::<frames::Count>(Stage::Count, count.slots, count.slots);
+        it.push::<frames::Count>(Stage::Count, sizing.tally_slots(it.format.pages()));
         it.push::<frames::Decision>(Stage::Decision, sizing.decision_slots());
         it.push::<frames::Delivery>(Stage::Delivery, budget.delivery);
         it.end_with(beacon::least(shape, load));
@@ -89,7 +88,7 @@ impl Timetable {
 
     fn take_entries(&mut self) {
         let shape = self.sizing.shape;
-        self.open_cells::<frames::Invitation>();
+        self.open_cells();
         for nth in 0..self.contests {
             if nth > 0 && nth % CONTESTS_A_REPORT == 0 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
@@ -102,26 +101,29 @@ impl Timetable {
 
     fn gather(&mut self) {
         self.watch();
+        let slots = self.sizing.tally_slots(VOTER_ENTRIES * self.format.pages());
+        self.push::<frames::VoterEntries>(Stage::VoterEntries, slots);
         self.cross::<frames::Gathered>(Stage::Gather, self.budget.gather, self.budget.rows);
         self.push::<frames::Gathered>(Stage::Pool, self.budget.pool);
     }
 
-    fn take_votes(&mut self) {
-        let round = self.sizing.shape.heartbeat_slots;
-        self.push::<frames::Raise>(Stage::Heartbeat, 2 * round);
-        (0..RAISES).for_each(|_| self.push::<frames::Raise>(Stage::Raises, round));
-        self.open_cells::<frames::PollInvitation>();
-        self.push::<frames::Vote>(Stage::Poll, self.sizing.vote_slots());
+    /// A proposer that dies before the second offers is replaced in them. One that dies later has launched once.
+    fn choose_proposal(&mut self, pieces: usize) {
+        self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
+        self.push::<frames::Piece>(Stage::Launch, pieces);
+        self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
+        self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
+        self.push::<frames::Piece>(Stage::Launch, pieces);
     }
 
-    fn open_cells<Invitation: Frame>(&mut self) {
+    fn open_cells(&mut self) {
         let shape = self.sizing.shape;
         let (others, slots) = (shape.callers - 1, REPEATS * shape.call_slots);
         if others > 0 {
             self.push::<frames::CallRequests>(Stage::CallRequests, slots);
             self.push::<frames::Acknowledgement>(Stage::Acknowledgements, slots * others);
         }
-        self.push::<Invitation>(Stage::Invitations, REPEATS * shape.echo_slots);
+        self.push::<frames::Invitation>(Stage::Invitations, REPEATS * shape.echo_slots);
     }
 
     /// In one block each station says whom it has heard, and in the next who is down.
@@ -160,9 +162,6 @@ impl Timetable {
             stage,
             index,
             nth: self.blocks.iter().filter(|it| it.stage == stage).count(),
-            roll_call: last
-                .filter(|_| !matches!(stage, Stage::RollCall | Stage::Heartbeat))
-                .map_or(index, |it| it.roll_call),
             first_slot: last.map_or(0, |it| match it.stage == Stage::Silence {
                 true => it.first_slot + 1,
                 false => it.first_slot + with_pause(it.slots),
@@ -203,12 +202,12 @@ impl Timetable {
         self.sizing.reservations
     }
 
-    /// Whether a few of any quorum's cells can be spared from bringing the snapshot.
+    /// Whether the fleet is too large for a few cells.
     pub(crate) fn has_many_cells(&self) -> bool {
         self.sizing.has_many_cells()
     }
 
-    /// The [pace](Shape::pace) below which a usual proposal would not cross in its time.
+    /// The [pace](Shape::pace) below which the proposal would not cross in its time.
     pub(crate) fn least_pace(&self) -> usize {
         self.least_pace
     }
@@ -229,6 +228,11 @@ impl Timetable {
         index.expect("a stage of every run")
     }
 
+    /// The pieces that every proposal is padded to.
+    pub(crate) fn text_pieces(&self) -> usize {
+        self.blocks[self.last(Stage::Launch)].slots
+    }
+
     /// The slots of all blocks of a `stage`.
     pub(crate) fn slots(&self, stage: Stage) -> usize {
         let blocks = self.blocks.iter().filter(|it| it.stage == stage);
@@ -239,22 +243,10 @@ impl Timetable {
         self.budget
     }
 
-    /// Whether a cell that has `given` so many reservations by its `nth` echo has time to give second ones:
-    /// it could admit the whole fleet, or it is filling at half the pace of a crowd's.
-    pub(crate) fn has_room(&self, nth: usize, given: usize) -> bool {
-        self.sizing.reservations == self.sizing.load.rovers
-            || 2 * given * self.contests <= self.sizing.reservations * nth
-                && 4 * nth < 3 * self.contests
-    }
-
-    /// How many rovers' numbers are due by this slot of the gather or the count, this `share` of the way out. Each is due
+    /// How many rovers' numbers are due by this slot of the gather, this `share` of the way out. Each is due
     /// once it has had time to come from the fence's far end, wherever it does come from.
-    pub(crate) fn rows_due(&self, stage: Stage, offset: usize, share: f64) -> usize {
-        let frames = if stage == Stage::Count {
-            self.vote_frames
-        } else {
-            self.budget.frames
-        };
+    pub(crate) fn rows_due(&self, offset: usize, share: f64) -> usize {
+        let frames = self.budget.frames;
         let hops = self.sizing.shape.crossing as f64 * (1.0 - share);
         let start = self.sizing.shape.first_turns() + (DUE_SLOTS_A_HOP * hops) as usize;
         let steps = offset

@@ -26,7 +26,7 @@ pub trait RandomStream {
     fn fraction(&mut self) -> f64;
 }
 
-/// The law of one contest or poll.
+/// The law of one contest, or of the blobs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Law {
     rovers: u32,

@@ -23,7 +23,7 @@ const CALL_REQUEST_MARGIN: f64 = 1.2;
 /// and on ground that had to be sounded.
 const ECHOES_APART: [f64; 2] = [3.0, 5.0];
 
-/// In reaches. The same for verdicts and the heartbeat.
+/// In reaches. The same for verdicts, and for the round in which every station has a slot.
 const VERDICTS_APART: f64 = 2.5;
 
 /// A fence, with all that is worked out from it.

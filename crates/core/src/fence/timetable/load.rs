@@ -1,5 +1,6 @@
 //! What a run must have time for.
 
+use crate::fence::frames::{ASKS, BATTERY_TURNS};
 use crate::{Class, RadioRate};
 
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
@@ -7,6 +8,9 @@ pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
 
 /// A cell has time for so many, even if the class has smaller crowds: a cell is no rover's range.
 pub(super) const LEAST_CROWD: usize = 24;
+
+/// What claims and handovers may add to a small fleet's proposal.
+const LEAST_SPARE_LEN: usize = 500;
 
 /// What a class says of all else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +23,7 @@ pub struct Load {
     pub longest_row: usize,
     /// The gather has time for every rover's at this length.
     pub usual_row: usize,
-    /// The bytes of the proposal that a spread has time for.
+    /// The bytes of a usual proposal.
     pub proposal_len: usize,
     /// The bytes of one sender's orders, and of the states that rovers hand in.
     pub bundle_len: usize,
@@ -28,11 +32,11 @@ pub struct Load {
     /// Whether every reservation has its own turns in the blobs, and sends in them whatever it has. With no
     /// callers a post hears each rover, so a grant would show who has an order, or that a run was lost.
     pub shares_blobs: bool,
-    /// Whether the gather, the spread and the count are each played again, after a watch. A flood that
+    /// Whether the gather and the spread are each played again, after a watch. A flood that
     /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
     /// stations share a slot of the heartbeat.
     pub crosses_twice: bool,
-    /// Whether blobs that seldom meet have time side by side: a state and an announcement, or orders and the snapshot.
+    /// Whether a long state and an announcement, which seldom meet, have time side by side.
     pub is_roomy: bool,
     /// The radio.
     pub radio: RadioRate,
@@ -60,8 +64,20 @@ impl Load {
         }
     }
 
-    /// The longest proposal that the launch has time for. It gets through where the fence is whole.
+    /// Every proposal is padded to this, so that whether it arrives does not depend on the rovers.
     pub fn longest_proposal(&self) -> usize {
-        self.proposal_len + (self.proposal_len / 2).max(self.proposal_len.min(ANNOUNCEMENT_LEN))
+        self.proposal_len + (self.proposal_len / 8).max(self.proposal_len.min(LEAST_SPARE_LEN))
+    }
+
+    /// The same for a relay's copy of the snapshot, as it travels to acceptors that lack it.
+    pub(crate) fn longest_replica(&self) -> usize {
+        self.longest_proposal() + self.state_len
+    }
+
+    /// The same for a proposal with its preface, on a fence of so many `stations`. That has a head, the asks, a
+    /// bit for each holder of an announcement, and the batteries' levels.
+    pub(crate) fn longest_text(&self, stations: usize) -> usize {
+        let lists = (self.rovers + stations).div_ceil(8) + stations.div_ceil(BATTERY_TURNS);
+        self.longest_proposal() + 24 + 10 * ASKS.min(self.rovers) + lists
     }
 }

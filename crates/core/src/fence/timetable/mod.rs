@@ -17,6 +17,6 @@ pub use layout::Layout;
 pub use load::Load;
 pub use shape::Shape;
 pub(crate) use sizing::{Budget, POOLERS, SHORT_STATE};
-pub(crate) use stage::{Binding, RAISES};
+pub(crate) use stage::Binding;
 pub use stage::{Block, Stage};
 pub(crate) use waves::CYCLE;

@@ -60,9 +60,10 @@ pub(crate) struct Budget {
     /// The pieces that a gather and a delivery have time for.
     pub inward: usize,
     pub outward: usize,
-    /// Whether a long state has time beside an announcement, and a rover's own orders beside the snapshot.
+    /// Those that a relay's copy of the snapshot is padded to.
+    pub replica: usize,
+    /// Whether a long state has time beside an announcement.
     pub has_time_for_state: bool,
-    pub has_time_for_orders: bool,
     /// The frames that hold every rover's row.
     pub(super) frames: usize,
     /// The slots of each block, and those of the gather in which rows go first.
@@ -75,24 +76,16 @@ pub(crate) struct Budget {
 
 pub(super) struct SpreadSize {
     pub piece_len: usize,
-    /// Those of a usual proposal.
+    /// Those of every proposal, and so the slots of a launch.
     pub pieces: usize,
-    pub launch_slots: usize,
-    pub slots: usize,
-}
-
-pub(super) struct CountSize {
-    pub body_len: usize,
-    /// Those that all votes fill.
-    pub frames: usize,
     pub slots: usize,
 }
 
 /// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
 /// has a single cell. Many camps average out, and most of them share themselves between two.
-fn margin(crowd: usize, rovers: usize, [least, most]: [f64; 2]) -> f64 {
+fn margin(crowd: usize, rovers: usize) -> f64 {
     let camps = rovers as f64 / crowd as f64;
-    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(least, most) * libm::sqrt(crowd as f64)
+    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(0.55, 3.0) * libm::sqrt(crowd as f64)
 }
 
 impl Sizing {
@@ -104,22 +97,16 @@ impl Sizing {
         }
     }
 
-    /// Whether a few of any quorum's cells can be spared from bringing the snapshot.
+    /// Whether the fleet is too large for a few cells.
     pub fn has_many_cells(&self) -> bool {
         self.load.rovers >= 8 * self.reservations
     }
 
     pub fn contests(&self) -> usize {
         let frames = self.reservations.max(LEAST_CROWD);
-        let frames = frames as f64 + margin(frames, self.load.rovers, [0.55, 3.0]);
+        let frames = frames as f64 + margin(frames, self.load.rovers);
         let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
         libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize
-    }
-
-    /// A large fleet has votes to spare.
-    pub fn vote_slots(&self) -> usize {
-        let spare = margin(self.reservations, self.load.rovers, [-2.0, 1.5]);
-        self.poll_slots(self.reservations as f64 + spare)
     }
 
     /// The raises have given it a start.
@@ -132,18 +119,20 @@ impl Sizing {
         self.flood() + CYCLE * usize::from(self.load.crosses_twice)
     }
 
+    /// Each station has a slot of its own, and then so many `bitmaps` cross the fence as one word does.
+    pub fn tally_slots(&self, bitmaps: usize) -> usize {
+        let more = SLOTS_A_FRAME * (bitmaps - 1) as f64;
+        self.shape.heartbeat_slots + self.decision_slots() + more as usize
+    }
+
     pub fn budget(&self) -> Option<Budget> {
         let slots = |it: Budget| it.blobs + it.gather + it.pool + it.delivery;
         self.budget_with(self.quickest(|len| self.budget_with(len).map(slots))?)
     }
 
     pub fn spread(&self) -> Option<SpreadSize> {
-        let slots = |it: SpreadSize| it.launch_slots + it.slots;
+        let slots = |it: SpreadSize| 2 * it.pieces + it.slots;
         self.spread_with(self.quickest(|len| self.spread_with(len).map(slots))?)
-    }
-
-    pub fn count(&self) -> Option<CountSize> {
-        self.count_with(self.quickest(|len| Some(self.count_with(len)?.slots))?)
     }
 
     /// The slots in which one word finds a way round any hop that fails.
@@ -183,9 +172,10 @@ impl Sizing {
     }
 
     /// The frames of `len` bytes that hold every rover's row, since all may be on one side of the root.
-    fn frames_of_rows(&self, len: usize, usual_row: usize, longest_row: usize) -> Option<usize> {
-        let room = row_room(len).filter(|&it| it >= RowList::least_room(longest_row))?;
-        let rows = Some(room / RowList::usual_bits(usual_row)).filter(|&it| it > 0)?;
+    fn frames_of_rows(&self, len: usize) -> Option<usize> {
+        let least_room = RowList::least_room(self.load.longest_row.max(8));
+        let room = row_room(len).filter(|&it| it >= least_room)?;
+        let rows = Some(room / RowList::usual_bits(self.load.usual_row)).filter(|&it| it > 0)?;
         Some(self.load.rovers.div_ceil(rows))
     }
 
@@ -193,12 +183,12 @@ impl Sizing {
         let (load, shape) = (self.load, self.shape);
         let piece_len = Gathered::piece_len(len)?;
         let pieces = |len: usize| len.min(1) * (len + OVERHEAD).div_ceil(piece_len);
-        let snapshot = Some(pieces(load.proposal_len)).filter(|it| 2 * it <= MAX_PIECES)?;
+        let replica = Some(pieces(load.longest_replica())).filter(|it| 2 * it <= MAX_PIECES)?;
         let (bundle, state) = (pieces(load.bundle_len), pieces(load.state_len));
         let outward = pieces(ANNOUNCEMENT_LEN);
         // Turns come by luck, and frames are lost.
         let turns = |pieces: usize| 1.2 * pieces as f64 + 3.0 * libm::sqrt(pieces as f64);
-        // The cells of any quorum bring a whole snapshot.
+        // The share of half the fleet that one cell may have.
         let share = (self.reservations as f64 / quorum_of(load.rovers) as f64).min(1.0);
         // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
         let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
@@ -208,22 +198,18 @@ impl Sizing {
             1
         };
         let has_time_for_state = load.is_roomy && state > SHORT_STATE;
-        // A cell that has time for the longest proposal has that already.
-        let has_time_for_orders = load.is_roomy && share < 1.0 && !self.has_many_cells();
         let beside_state = usize::from(has_time_for_state);
-        let beside_snapshot = bundle * usize::from(has_time_for_orders);
-        let turns = (share * turns(snapshot) + 1.2 * beside_snapshot as f64)
-            .max(turns(bundle + state) + announcing * beside_state as f64)
-            .max(announcing)
+        let turns = (turns(bundle + state) + announcing * beside_state as f64).max(announcing)
             * senders as f64;
-        let of_one_cell = (bundle + state + outward.div_ceil(2) * beside_state)
-            .max(outward.div_ceil(2))
-            .max((share * snapshot as f64) as usize + beside_snapshot);
-        let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
-            + shape.stations / len;
-        // A snapshot also takes the turns that the rows leave over.
-        let inward = (outward.max(2 * bundle + state + outward * beside_state))
-            .max(snapshot.saturating_sub(frames / 4) + beside_snapshot);
+        let of_one_cell =
+            (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
+        let frames = self.frames_of_rows(len)? + shape.stations / len;
+        let inward = outward.max(2 * bundle + state + outward * beside_state);
+        // A snapshot that the acceptors lack goes in place of the rows, if those have a second play.
+        let load_frames = match load.crosses_twice {
+            true => (frames + inward).max(replica),
+            false => frames + inward.max(replica),
+        };
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on =
             self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
@@ -231,13 +217,13 @@ impl Sizing {
             piece_len,
             inward,
             outward,
+            replica,
             has_time_for_state,
-            has_time_for_orders,
             frames,
             blobs: self.poll_slots(turns),
             rows: self.inward(frames),
             gather: self
-                .inward(frames + inward)
+                .inward(load_frames)
                 .max(shape.first_turns() + handing_on),
             pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
             delivery: self.crossing(outward + 2),
@@ -246,29 +232,16 @@ impl Sizing {
 
     fn spread_with(&self, len: usize) -> Option<SpreadSize> {
         let piece_len = Piece::piece_len(len)?;
-        let pieces = |proposal_len: usize| {
-            Some((proposal_len + OVERHEAD).div_ceil(piece_len)).filter(|&it| it <= MAX_PIECES)
-        };
-        let usual = pieces(self.load.proposal_len)?;
-        // Each generation ends with a few sums that are no news to someone, and claims lengthen a proposal.
-        let crossing = self.crossing(usual + usual / 8 + 2 * usual.div_ceil(GENERATION));
+        let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
+        // Each generation ends with a few sums that are no news to someone.
+        let crossing = self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
-        let least = self.crossing(0) + SLOTS_A_TURN / 4 * (usual + 2).min(12);
-        Some(SpreadSize {
+        let least = self.crossing(0) + SLOTS_A_TURN / 4 * (pieces + 2).min(12);
+        (pieces <= MAX_PIECES).then_some(SpreadSize {
             piece_len,
-            pieces: usual,
-            launch_slots: pieces(self.load.longest_proposal())?,
+            pieces,
             slots: crossing.max(least),
-        })
-    }
-
-    fn count_with(&self, body_len: usize) -> Option<CountSize> {
-        let frames = self.frames_of_rows(body_len, 0, 0)?;
-        Some(CountSize {
-            body_len,
-            frames,
-            slots: self.inward(frames),
         })
     }
 

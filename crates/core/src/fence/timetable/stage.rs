@@ -4,16 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::Slot;
 
-/// The blocks of raises after the roll call, and again after the heartbeat.
-pub(crate) const RAISES: usize = 2;
-
 /// What a block is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Stage {
     /// The whole of a run without a fence.
     Gossip,
-    /// Rovers save.
+    /// Stations save.
     Silence,
     /// Each fixed station promises its cover to each listener that has it on its roll.
     RollCall,
@@ -43,7 +40,9 @@ pub enum Stage {
     Blobs,
     /// Fixed stations find out which of them have failed since the roll call, and tell each other.
     Watch,
-    /// The entries travel to the acceptors.
+    /// Each fixed station says which snapshot it holds, and that travels to the acceptors.
+    VoterEntries,
+    /// So do the rovers' entries, and any snapshot that the acceptors lack.
     Gather,
     /// They tell each other which they lack, and hand those over.
     Pool,
@@ -51,17 +50,11 @@ pub enum Stage {
     Offers,
     /// They lock its draft.
     Locks,
-    /// Its proposer sends each piece once.
+    /// The proposer sends each piece once: before the locks in case it dies, and after them.
     Launch,
     /// The proposal travels to everyone.
     Spread,
-    /// Each fixed station says that its promises still hold.
-    #[serde(rename = "muster")]
-    Heartbeat,
-    /// Each reservation is polled for its vote.
-    #[serde(rename = "votes")]
-    Poll,
-    /// The votes travel to the centre.
+    /// Each fixed station that has saved it votes, and the votes travel to the centre.
     Count,
     /// Word of a quorum travels to everyone.
     Decision,
@@ -75,7 +68,7 @@ pub enum Stage {
 impl Stage {
     /// Whether rovers may transmit in it.
     pub fn opens_cells(self) -> bool {
-        matches!(self, Stage::Contest | Stage::Blobs | Stage::Poll)
+        matches!(self, Stage::Contest | Stage::Blobs)
     }
 
     /// Whether rovers may listen in it.
@@ -91,18 +84,20 @@ impl Stage {
     pub(crate) fn binding(self) -> Binding {
         use Stage::*;
         match self {
-            Contest | Echoes | Reports | Blobs | Gather | Pool | Offers | Locks => {
+            Contest | Echoes | Reports | Blobs | VoterEntries | Gather | Pool | Offers | Locks => {
                 Binding::Acceptors
             }
-            Poll | Count | Decision => Binding::Proposal,
+            Count | Decision => Binding::Proposal,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Watch | Launch | Spread | Heartbeat | Delivery
-            | Beacon => Binding::Nothing,
+            | Acknowledgements | Invitations | Watch | Launch | Spread | Delivery | Beacon => {
+                Binding::Nothing
+            }
         }
     }
 
+    /// Whether it takes rovers' rows toward the root.
     pub(crate) fn is_inward(self) -> bool {
-        matches!(self, Stage::Reports | Stage::Gather | Stage::Count)
+        matches!(self, Stage::Reports | Stage::Gather)
     }
 }
 
@@ -125,8 +120,6 @@ pub struct Block {
     pub index: usize,
     /// How many blocks of its stage come before it.
     pub nth: usize,
-    /// The index of the latest roll call or heartbeat, whose promises hold in it.
-    pub roll_call: usize,
     /// Its first slot.
     pub first_slot: Slot,
     /// Its slots. A slow radio's pause follows them.
@@ -138,11 +131,6 @@ pub struct Block {
 }
 
 impl Block {
-    /// Whether it is one of the raises that follow the roll call, and so begin the naming.
-    pub(crate) fn is_early_raise(&self) -> bool {
-        self.stage == Stage::Raises && self.nth < RAISES
-    }
-
     /// Whether it is the first block of a watch, in which stations say whom they have heard.
     pub(crate) fn begins_watch(&self) -> bool {
         self.stage == Stage::Watch && self.nth.is_multiple_of(2)
@@ -152,14 +140,12 @@ impl Block {
     pub(crate) fn is_common(&self) -> bool {
         use Stage::*;
         match self.stage {
-            // Later ones say how many reservations are taken.
-            Invitations => self.nth == 0,
-            RollCall | Verdicts | Raises | Naming | Acknowledgements | Heartbeat | Watch
-            | Offers | Locks | Launch | Spread | Decision => true,
+            RollCall | Verdicts | Raises | Naming | Acknowledgements | Invitations | Watch
+            | VoterEntries | Offers | Locks | Launch | Spread | Count | Decision => true,
             // So that no station agrees to call without the cell's draws.
             CallRequests => false,
-            Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Poll
-            | Count | Delivery | Beacon => false,
+            Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Delivery
+            | Beacon => false,
         }
     }
 }

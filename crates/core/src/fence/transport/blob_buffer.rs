@@ -29,6 +29,18 @@ pub(super) enum Way {
     Outward,
 }
 
+/// The blobs that share a turn. Each lane's turns are chosen before the next one's, so no blob of a rover
+/// changes when a relay's arrives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Replica,
+    /// Announcements that the fence may lack.
+    News,
+    /// Those that it has had, which are repeated for latecomers.
+    Repeats,
+    Rovers,
+}
+
 /// One station's blobs. They last from run to run.
 #[derive(Clone, Default)]
 pub(super) struct BlobBuffer {
@@ -58,7 +70,7 @@ impl Kind {
     /// The most that a station keeps, besides its own. Holders of results mostly offer the same ones.
     fn most(self) -> usize {
         match self {
-            Kind::Results => 1,
+            Kind::Results | Kind::Replica => 1,
             Kind::Announcement => 8,
             Kind::Orders | Kind::State | Kind::Snapshot => 4,
         }
@@ -86,7 +98,8 @@ impl BlobBuffer {
 
     /// Sends `bytes` in this run. All who use one label must have the same.
     pub fn offer(&mut self, label: Label, bytes: &[u8]) {
-        if let Some(blob) = Blob::pack(&label, &bytes, self.budget.piece_len) {
+        let pieces = self.budget.replica * usize::from(label.kind == Kind::Replica);
+        if let Some(blob) = Blob::pack_padded(&label, &bytes, self.budget.piece_len, pieces) {
             let it = self.blobs.entry(label).or_default();
             (it.blob, it.idle_runs, it.is_own) = (blob, 0, true);
         }
@@ -95,7 +108,7 @@ impl BlobBuffer {
     /// Those of its own that the fence may lack.
     pub fn lacked(&self) -> impl Iterator<Item = Label> {
         let own = self.blobs.iter().filter(|(_, it)| it.is_own);
-        own.filter(|(label, it)| !it.is_known(label))
+        own.filter(|(label, it)| it.lane(label) != Lane::Repeats)
             .map(|(&label, _)| label)
     }
 
@@ -138,15 +151,9 @@ impl BlobBuffer {
         self.live(Way::Outward).next().is_some()
     }
 
-    /// Whether it has a sum that has not been sent that `way`.
-    pub fn has_news(&self, way: Way) -> bool {
-        self.live(way).any(|(label, it)| it.has_news(label, way))
-    }
-
-    /// Whether it has a sum of this `kind` that has not been sent at all.
-    pub fn has_unsent(&self, kind: Kind) -> bool {
-        (self.live(Way::Around))
-            .any(|(label, it)| label.kind == kind && it.has_news(label, Way::Around))
+    /// Whether a `lane` has a sum that has not been sent that `way`.
+    pub fn has_news(&self, lane: Lane, way: Way) -> bool {
+        (self.live(way)).any(|(label, it)| it.lane(label) == lane && it.has_news(way))
     }
 
     fn live(&self, way: Way) -> impl DoubleEndedIterator<Item = (&Label, &PendingBlob)> {
@@ -157,42 +164,23 @@ impl BlobBuffer {
         })
     }
 
-    /// What the next frame that goes that `way` carries.
-    pub fn due(&self, way: Way, draw: u64) -> Option<BlobShare> {
-        self.due_without(None, way, draw)
-    }
-
-    /// The same if any kind is `left_out`.
-    pub fn due_without(&self, left_out: Option<Kind>, way: Way, draw: u64) -> Option<BlobShare> {
-        let mut keen = Vec::from_iter(
-            self.live(way)
-                .filter(|(label, _)| Some(label.kind) != left_out),
-        );
+    /// What the next frame that goes that `way` carries of these `lanes`.
+    pub fn due(&self, lanes: &[Lane], way: Way, draw: u64) -> Option<BlobShare> {
+        let live = self.live(way);
+        let mut keen = Vec::from_iter(live.filter(|(label, it)| lanes.contains(&it.lane(label))));
         let has_snapshot = self.first(Kind::Snapshot).is_some();
-        // An announcement that the fence has had is repeated for latecomers, by turns with results.
-        keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
-            true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
-            // A rover that has missed a run commits only if the acceptors have the state, and a short one costs the others little.
-            false if label.kind == Kind::State && it.blob.pieces() <= SHORT_STATE => {
-                Reverse(Kind::Snapshot.label(u64::MAX))
-            }
-            // A snapshot has its state with it.
-            false
-                if label.kind == Kind::State && self.budget.has_time_for_state && !has_snapshot =>
-            {
-                Reverse(Kind::Announcement.label(u64::MAX))
-            }
-            false
-                if label.kind == Kind::Orders
-                    && self.budget.has_time_for_orders
-                    && has_snapshot
-                    && it.is_own =>
-            {
-                Reverse(Kind::Snapshot.label(u64::MAX - 1))
-            }
-            false => Reverse(label),
+        keen.sort_by_key(|&(&label, it)| {
+            Reverse(match label.kind == Kind::State {
+                // A rover that has missed a run commits only if the acceptors have the state, and a short one costs the others little.
+                true if it.blob.pieces() <= SHORT_STATE => Kind::Snapshot.label(u64::MAX),
+                // A snapshot has its state with it.
+                true if self.budget.has_time_for_state && !has_snapshot => {
+                    Kind::Announcement.label(u64::MAX)
+                }
+                true | false => label,
+            })
         });
-        let among = match keen.iter().position(|(label, it)| it.has_news(label, way)) {
+        let among = match keen.iter().position(|(_, it)| it.has_news(way)) {
             Some(first) if mix(draw, 1).is_multiple_of(REPEATS) => &keen[..=first],
             Some(first) => &keen[first..=first],
             None => &keen[..],
@@ -202,7 +190,7 @@ impl BlobBuffer {
             (among.iter()).flat_map(|pair @ (_, it)| core::iter::repeat_n(pair, it.blob.rank()));
         let (label, it) = each.nth(mix(draw, 2).checked_rem(pieces)? as usize)?;
         // What nobody has heard is news every way, and a far guard has no turn to waste.
-        let way = if it.has_news(label, Way::Around) {
+        let way = if it.has_news(Way::Around) {
             Way::Around
         } else {
             way
@@ -270,13 +258,17 @@ impl BlobBuffer {
 }
 
 impl PendingBlob {
-    fn is_known(&self, label: &Label) -> bool {
-        label.kind == Kind::Announcement && self.was_delivered
+    fn lane(&self, label: &Label) -> Lane {
+        match label.kind {
+            Kind::Replica => Lane::Replica,
+            Kind::Announcement if self.was_delivered => Lane::Repeats,
+            Kind::Announcement => Lane::News,
+            Kind::Snapshot | Kind::State | Kind::Orders | Kind::Results => Lane::Rovers,
+        }
     }
 
-    fn has_news(&self, label: &Label, way: Way) -> bool {
+    fn has_news(&self, way: Way) -> bool {
         self.blob.rank() > self.sent[way as usize].rank()
-            && (way == Way::Outward || !self.is_known(label))
     }
 }
 

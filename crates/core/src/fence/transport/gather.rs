@@ -1,5 +1,5 @@
-//! How rows travel to the root: rovers' entries, or their votes, which are rows of no bytes. After
-//! the rovers' numbers come the places for asks and batteries, and a row of no bytes for each relay that is up.
+//! How the rovers' entries travel to the root, as rows. After the
+//! rovers' numbers come the places for asks and batteries, and a row of no bytes for each relay that is up.
 //!
 //! A relay keeps every row that it hears, with how near the root anyone has sent it. Each turn goes
 //! to the rows that it brings furthest. So whoever has a lost row sends it next, and no link is named.
@@ -37,15 +37,9 @@ pub(super) struct Turn {
 }
 
 impl Gather {
-    pub(super) fn of_entries(format: &Format) -> Gather {
-        let numbers = RowNumbers::of_entries(format);
+    pub(super) fn new(format: &Format) -> Gather {
+        let numbers = RowNumbers::of(format);
         let rows = HeldRows::new(numbers.end, numbers.rovers);
-        Gather { numbers, rows }
-    }
-
-    pub(super) fn of_votes(format: &Format) -> Gather {
-        let numbers = RowNumbers::of_votes(format);
-        let rows = HeldRows::new(numbers.end, 0);
         Gather { numbers, rows }
     }
 
@@ -97,27 +91,14 @@ impl Gather {
             .is_some()
     }
 
-    /// Marks the row of a `rover`, or of a fixed `station`.
-    pub(super) fn add_holder(&mut self, rover: Option<u16>, station: Option<Index>) {
-        let station = station.map(|it| self.numbers.first_station + usize::from(it));
-        for number in rover.map(usize::from).into_iter().chain(station) {
-            self.mark(number, i32::MAX);
-        }
+    /// Marks the row of a `rover` that holds the root's announcement.
+    pub(super) fn add_holder(&mut self, rover: u16) {
+        self.mark(rover.into(), i32::MAX);
     }
 
-    /// The marked rovers, and after their numbers the marked fixed stations.
     pub(super) fn holders(&self) -> impl Iterator<Item = usize> {
-        let numbers = self
-            .rows
-            .range(0..self.numbers.end)
-            .filter(|(_, it)| it.is_holder);
-        numbers.map(|(it, _)| {
-            if it < self.numbers.rovers {
-                it
-            } else {
-                it - self.numbers.first_station + self.numbers.rovers
-            }
-        })
+        let rows = self.rows.range(0..self.numbers.rovers);
+        rows.filter_map(|(rover, it)| it.is_holder.then_some(rover))
     }
 
     /// The row has not got past this `distance` with its mark.

@@ -26,7 +26,7 @@ pub(super) struct Held {
     len: u8,
     /// Whether it is from the relay's own cell.
     pub is_own: bool,
-    /// Whether its station has said that it holds the root's announcement.
+    /// Whether its rover has said that it holds the root's announcement.
     pub is_holder: bool,
     /// The least distance from which it has been sent, less a little for each time that this relay has.
     pub front: i32,

@@ -6,7 +6,8 @@ use core::ops::Range;
 
 use super::archive::Archive;
 use super::blob_buffer::BlobBuffer;
-use super::relay_state::{key_of, rovers};
+use super::relay_state::rovers;
+use super::voter_entry::key_of;
 use crate::algorithms::BID_BITS;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::Timetable;
@@ -99,10 +100,7 @@ impl Member {
             self.row_cipher.as_ref()?,
             key_of(self.snapshot.version(&self.fleet)),
         );
-        // A parked rover has no cell whose turns the snapshot could need.
-        let is_left_to_others =
-            self.fleet.index_of(self.id).is_some() && self.may_leave_snapshot(blob_buffer);
-        if key > fence_snapshot && !is_left_to_others {
+        if key > fence_snapshot {
             blob_buffer.offer(
                 Kind::Snapshot.label(key),
                 &row_cipher.seal_snapshot(&self.snapshot),
@@ -128,12 +126,6 @@ impl Member {
             self.asked = Vec::from([ask.runs(self.run, &self.archive.numbering)]);
             self.offer_results(blob_buffer);
         }
-    }
-
-    /// Whether it has a blob that no other rover is known to have, and others can bring the snapshot.
-    pub fn may_leave_snapshot(&self, blob_buffer: &BlobBuffer) -> bool {
-        let has_news = blob_buffer.lacked().any(|it| it.kind == Kind::Announcement);
-        self.timetable.has_many_cells() && (self.bundle.is_some() || has_news)
     }
 
     /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
@@ -182,14 +174,13 @@ impl Member {
         let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
-            Kind::Snapshot if self.timetable.has_many_cells() => 1 + u64::from(age == 0),
             // The newest snapshot is the same from any rover, so one that also has an announcement brings it.
             Kind::Snapshot
                 if age == 0 && blob_buffer.lacked().any(|it| it.kind == Kind::Announcement) =>
             {
                 graded(most)
             }
-            Kind::Snapshot => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
+            Kind::Snapshot | Kind::Replica => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Announcement => graded(most - SNAPSHOT_GRADES - u64::from(!has_waited)),
             Kind::Orders | Kind::Results | Kind::State
                 if self.leaves_blobs_for_state(label.kind, wait) =>

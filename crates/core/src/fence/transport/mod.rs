@@ -25,21 +25,24 @@ mod rover;
 mod spread;
 mod station;
 mod voices;
+mod voter_entry;
 
 pub use super::frames::{Locked, Name, Offer, Sign};
 pub use gather::Gather;
 pub use lock::Lock;
 pub use overhearing::{Overheard, Overhearing};
-pub use relay::Relay;
+pub use relay::{Relay, VoterEntry};
 pub use rover::Rover;
 pub use spread::Text;
 pub(crate) use station::Fenced;
 
+use super::Index;
+
 /// What a relay asks of the snapshot.
 pub trait Drafter {
-    /// The proposal of these entries, or a report of why there is none.
-    fn draft(&self, entries: &Gather) -> Text;
+    /// The proposal of these `rows`, or a report of why there is none. Which it is follows from the voters' `entries`.
+    fn draft(&self, entries: &[VoterEntry], rows: &Gather) -> Text;
 
-    /// Whether these votes decide `proposal`.
-    fn is_quorum(&self, proposal: &[u8], votes: &Gather) -> bool;
+    /// Whether the `votes` of these fixed stations decide `proposal`.
+    fn is_quorum(&self, proposal: &[u8], votes: &[Index]) -> bool;
 }

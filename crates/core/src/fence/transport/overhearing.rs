@@ -58,9 +58,9 @@ impl Overhearing {
         Some((block, body.into_owned()))
     }
 
-    /// The entries and the votes so far.
-    pub fn rows(&self) -> [&Gather; 2] {
-        [self.relay.entries(), self.relay.votes()]
+    /// The rovers' entries so far.
+    pub fn rows(&self) -> &Gather {
+        self.relay.rows()
     }
 
     /// The number of rover `id` on the air. Only a rover's keys give it.

@@ -1,4 +1,4 @@
-//! What a station is in one run. A parked rover plays a relay, which it gives its row and its vote.
+//! What a station is in one run. A parked rover plays a relay, which it gives its row.
 
 use super::blob_buffer::BlobBuffer;
 use super::relay::Relay;
@@ -32,6 +32,13 @@ impl Player {
         }
     }
 
+    pub fn relay(&self) -> Option<&Relay> {
+        match self {
+            Player::Relay(it) => Some(it),
+            Player::Rover(_) => None,
+        }
+    }
+
     pub fn blob_buffer_mut(&mut self) -> &mut BlobBuffer {
         match self {
             Player::Relay(it) => it.blob_buffer_mut(),
@@ -43,13 +50,6 @@ impl Player {
         match self {
             Player::Relay(it) => it.tag_announcement(tag),
             Player::Rover(it) => it.announcement = tag,
-        }
-    }
-
-    pub fn cast_vote(&mut self, number: u16) {
-        match self {
-            Player::Relay(it) => it.cast_vote(number),
-            Player::Rover(it) => it.cast_vote(),
         }
     }
 

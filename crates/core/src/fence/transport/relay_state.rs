@@ -6,23 +6,27 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::relay::Carryover;
-use super::{Drafter, Gather, Relay, Text};
+use super::voter_entry::{self, key_of};
+use super::{Drafter, Gather, Relay, Text, VoterEntry};
 use crate::basics::Fixed;
-use crate::basics::set::StationSet;
+use crate::chain::{Disk, Entrant, Header};
 use crate::fence::frames::{Ask, Kind};
 use crate::fence::timetable::Timetable;
 use crate::fence::{Index, LinkEstimates};
-use crate::snapshot::{Replica, Version};
-use crate::{Fleet, Run, RunReport, StationId};
+use crate::snapshot::{Replica, WhyNot};
+use crate::{Fleet, Run, RunReport, Stall, StationId};
 
 /// What comes before a proposal or a report.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Preface {
+    /// No two acceptors' drafts are equal, or that would depend on the rovers.
+    drafter: Index,
     pub rovers_heard: usize,
+    pub relays_heard: usize,
     pub asks: Vec<Ask>,
     /// Whether rovers should listen to the delivery.
     pub has_deliveries: bool,
-    /// The tag of the root's announcement, and a bit for each of its [holders](Gather::holders).
+    /// The tag of the root's announcement, and a bit for each rover and then each fixed station that holds it.
     pub announcement: u16,
     pub holders: Vec<u8>,
     /// Of the [batteries](super::batteries) that are due.
@@ -37,10 +41,14 @@ pub(super) struct RelayState {
     pub index: Index,
     pub link_estimates: LinkEstimates,
     pub replica: Replica,
+    pub bytes: Option<Vec<u8>>,
+    /// Whether it has heard that the run of that snapshot was decided.
+    pub has_committed: bool,
     pub battery: u8,
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
+    handed: Option<Vec<u8>>,
     has_deliveries: bool,
     announcement: u16,
 }
@@ -50,11 +58,6 @@ impl Preface {
     pub fn split(text: &[u8]) -> Option<(Preface, &[u8])> {
         postcard::take_from_bytes(text).ok()
     }
-}
-
-/// Orders snapshots as their versions do. It is 0 for none.
-pub(super) fn key_of(version: Option<Version>) -> u64 {
-    version.map_or(0, |it| u64::from(it.is_current) << u32::BITS | (it.run + 1))
 }
 
 /// In the order of their numbers on the air.
@@ -71,6 +74,9 @@ impl RelayState {
             index,
             link_estimates: LinkEstimates::new(fleet.fence()?.fence(), index),
             replica: Replica::new(fleet.clone()),
+            bytes: None,
+            has_committed: false,
+            handed: None,
             battery: 0,
             run: 0,
             bundles: Vec::new(),
@@ -102,15 +108,43 @@ impl RelayState {
         }))
     }
 
+    /// What it enters as a voter.
+    pub fn entry(&self, disk: Disk) -> u64 {
+        voter_entry::pack(Entrant {
+            id: self.id_of(self.index),
+            snapshot: self.replica.version(),
+            has_committed: self.has_committed,
+            disk,
+        })
+    }
+
+    /// Takes the snapshot of a proposal. Returns its header, unless it cannot be read.
+    pub fn hold(&mut self, proposal: &[u8]) -> Option<Header> {
+        let header = *self.replica.snapshot_of(proposal)?.header()?;
+        self.replica.follow(Some(proposal), false);
+        (self.bytes, self.has_committed) = (Some(proposal.to_vec()), false);
+        Some(header)
+    }
+
+    /// Sends its snapshot to acceptors that may have only an older one.
+    pub fn offer(&self, relay: &mut Relay) -> Option<()> {
+        let key = key_of(self.replica.version());
+        (key > relay.acceptors_holdings()?.snapshot).then_some(())?;
+        (relay.blob_buffer_mut()).offer(Kind::Replica.label(key), self.bytes.as_ref()?);
+        Some(())
+    }
+
     pub fn take_blobs(&mut self, relay: &Relay) {
         let blob_buffer = relay.blob_buffer();
         self.announcement = relay.acceptors_holdings().unwrap_or_default().announcement;
-        for (key, bytes) in blob_buffer.whole(Kind::Snapshot) {
+        let newer = |it: &RelayState, kind| {
             // No snapshot is of this run or a later one, but under a wrong clock.
-            if key > key_of(self.replica.version()) && Run::from(key as u32) <= self.run {
-                self.replica.take_snapshot(&bytes);
-            }
-        }
+            let is_newer =
+                |key: u64| key > key_of(it.replica.version()) && Run::from(key as u32) <= it.run;
+            Some(blob_buffer.whole(kind).find(|it| is_newer(it.0))?.1)
+        };
+        newer(self, Kind::Replica).and_then(|it| self.hold(&it));
+        self.handed = newer(self, Kind::Snapshot);
         let version = self.replica.version();
         let state = blob_buffer
             .whole(Kind::State)
@@ -123,15 +157,31 @@ impl RelayState {
         self.has_deliveries = blob_buffer.has_deliveries();
     }
 
-    pub fn end_run(&mut self, relay: &Relay) {
+    pub fn end_run(&mut self, relay: &Relay, is_decided: bool) {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
-        let proposal = match relay.text() {
-            Some(Text::Proposal(text)) => Preface::split(text).map(|(_, proposal)| proposal),
-            Some(Text::Report(_)) | None => None,
-        };
-        self.take_blobs(relay);
-        self.replica.follow(proposal, relay.is_decided());
+        self.has_committed |= is_decided;
+        (self.bundles, self.handed) = Default::default();
+    }
+
+    fn id_of(&self, station: Index) -> StationId {
+        let layout = self.fleet.fence().expect("it stands in one");
+        layout.fence().stations[usize::from(station)].id
+    }
+
+    /// In ascending order, and one for each station.
+    fn entrants(&self, entries: &[VoterEntry]) -> Vec<Entrant> {
+        let words = entries
+            .iter()
+            .map(|it| (self.id_of(it.station), it.statement));
+        let mut words = Vec::from_iter(words);
+        words.sort_unstable_by_key(|&(id, word)| (id, !word));
+        words.dedup_by_key(|it| it.0);
+        Vec::from_iter(
+            words
+                .into_iter()
+                .map(|(id, word)| voter_entry::unpack(id, word)),
+        )
     }
 
     fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
@@ -142,55 +192,71 @@ impl RelayState {
 }
 
 impl Drafter for RelayState {
-    fn draft(&self, entries: &Gather) -> Text {
-        let (run, rows, load) = (self.run, self.by_alias(entries), self.timetable.load());
-        let stations = self
-            .fleet
-            .fence()
-            .into_iter()
-            .flat_map(|it| &it.fence().stations);
-        let down = stations
-            .enumerate()
-            .filter(|&(index, _)| !entries.has_station(index));
-        let mut down = Vec::from_iter(down.map(|(_, it)| it.id));
+    fn draft(&self, entries: &[VoterEntry], gather: &Gather) -> Text {
+        let (run, rows, load) = (self.run, self.by_alias(gather), self.timetable.load());
+        let (fixed, stations) = (self.entrants(entries), self.timetable.format().stations);
+        let down = (0..stations).filter(|&it| !gather.has_station(it));
+        let mut down = Vec::from_iter(down.map(|it| self.id_of(it as Index)));
         down.sort_unstable();
-        let mut holders = Vec::new();
-        for number in entries.holders() {
-            holders.resize(number / 8 + 1, 0);
+        let mut holders = vec![0; (load.rovers + stations).div_ceil(8)];
+        let fixed_holders = entries.iter().filter(|it| it.is_holder);
+        let fixed_holders = fixed_holders.map(|it| load.rovers + usize::from(it.station));
+        for number in gather.holders().chain(fixed_holders) {
             holders[number / 8] |= 1 << (number % 8);
         }
+        let relays_heard = fixed.iter().filter(|it| self.fleet.may_vote(it.id)).count();
         let preface = Preface {
+            drafter: self.index,
             announcement: self.announcement,
             holders,
-            levels: entries.levels(),
+            levels: gather.levels(),
             rovers_heard: rows.len(),
-            asks: entries.asks().collect(),
+            relays_heard,
+            asks: gather.asks().collect(),
             has_deliveries: self.has_deliveries,
         };
         let preface = postcard::to_allocvec(&preface).expect("plain data");
         let bundles = Vec::from_iter(self.bundles.iter().map(|(alias, bytes)| (*alias, &**bytes)));
         let most = load.longest_proposal();
-        let (stall, awaited) = match self.replica.draft(run, &[], &rows, &bundles, &down, most) {
+        let draft = |it: &Replica| it.draft(run, &fixed, &rows, &bundles, &down, most);
+        let drafted = match (draft(&self.replica), &self.handed) {
+            (Err(WhyNot::NeedsSnapshot), Some(bytes)) => {
+                let mut replica = self.replica.clone();
+                replica.take_snapshot(bytes);
+                draft(&replica)
+            }
+            (drafted, _) => drafted,
+        };
+        let (stall, awaited) = match drafted {
             Ok(proposal) => return Text::Proposal([preface, proposal].concat()),
             Err(why) => why.into_stall(),
         };
+        let (rovers_needed, relays_needed) =
+            (self.replica.rovers_needed(run, &rows), self.fleet.quorum());
+        let lacks_relays =
+            stall == Stall::TooFewRovers && (rovers_needed == 0 || relays_heard < relays_needed);
         let report = RunReport {
-            run,
-            stall: Some(stall),
+            stall: Some(if lacks_relays {
+                Stall::TooFewRelays
+            } else {
+                stall
+            }),
             rovers_heard: Some(rows.len()),
-            rovers_needed: self.replica.rovers_needed(run, &rows),
+            rovers_needed,
+            relays_heard: Some(relays_heard),
+            relays_needed,
             relays_down: Some(down),
+            heard: rows.iter().map(|it| it.0).collect(),
             awaited,
-            batteries: Vec::new(),
+            ..RunReport::new(run)
         };
         Text::Report(postcard::to_extend(&report, preface).expect("plain data"))
     }
 
-    fn is_quorum(&self, text: &[u8], votes: &Gather) -> bool {
-        let mut voters = StationSet::new(self.fleet.class().stations);
-        self.by_alias(votes)
-            .iter()
-            .for_each(|&(alias, _)| voters.insert(alias));
-        Preface::split(text).is_some_and(|(_, proposal)| self.replica.is_quorum(proposal, &voters))
+    fn is_quorum(&self, text: &[u8], votes: &[Index]) -> bool {
+        let ids = votes.iter().map(|&it| self.id_of(it));
+        let snapshot = Preface::split(text).and_then(|it| self.replica.snapshot_of(it.1));
+        (snapshot.and_then(|it| it.header().copied()))
+            .is_some_and(|it| it.is_quorum(self.fleet.link(), ids))
     }
 }

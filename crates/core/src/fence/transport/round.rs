@@ -1,7 +1,6 @@
 //! One run at one station, as its radio sees it: a plan for each block, and sealed frames.
 
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 
 use super::announcements::{Announcements, tag_of};
 use super::batteries;
@@ -11,6 +10,7 @@ use super::relay_state::{Preface, RelayState};
 use super::spread::Text;
 use super::voices::{Address, Voices};
 use crate::carrier::Progress;
+use crate::chain::Header;
 use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
@@ -32,10 +32,14 @@ pub(super) struct Round {
     /// The one whose tag the player has.
     announcement: Option<Label>,
     pub may_enter: bool,
+    /// Whether a fixed station has entered as a voter.
+    pub has_entered: bool,
     has_offered: bool,
     pub has_heard: bool,
     pub preface: Option<Preface>,
     pub proposal: Option<Arc<Proposal>>,
+    /// That of the proposal, once a fixed station has taken that as its snapshot.
+    pub sealed_header: Option<Header>,
     pub report: RunReport,
     pub progress: Progress,
 }
@@ -59,18 +63,16 @@ impl Round {
             noted: 0,
             announcement: None,
             may_enter: !under_way_at_boot,
+            has_entered: false,
             has_offered: false,
             has_heard: false,
             preface: None,
             proposal: None,
+            sealed_header: None,
             report: RunReport {
-                run,
                 stall: Some(Stall::NoWordFromRoot),
-                rovers_heard: None,
-                rovers_needed: fleet.quorum(),
-                relays_down: None,
-                awaited: Vec::new(),
-                batteries: Vec::new(),
+                relays_needed: fleet.quorum(),
+                ..RunReport::new(run)
             },
             progress: Progress::default(),
         })
@@ -90,10 +92,13 @@ impl Round {
         (self.announcement).filter(|_| self.player.root_has_announcement())
     }
 
-    /// Hands the player its announcements, once.
-    pub fn offer(&mut self, announcements: &Announcements) {
+    /// Hands the player its announcements and a fixed station's snapshot, once.
+    pub fn offer(&mut self, announcements: &Announcements, relay_state: Option<&RelayState>) {
         if core::mem::replace(&mut self.has_offered, true) {
             return;
+        }
+        if let (Player::Relay(relay), Some(relay_state)) = (&mut self.player, relay_state) {
+            relay_state.offer(relay);
         }
         let (roots, blob_buffer) = (self.roots_announcement(), self.player.blob_buffer_mut());
         (announcements.outgoing.iter()).for_each(|it| blob_buffer.offer(it.label, &it.bytes));
@@ -121,7 +126,6 @@ impl Round {
                 member.offer(rover.acceptors_holdings()?.snapshot, &mut rover.blob_buffer);
                 let blobs = &rover.blob_buffer;
                 rover.needs_state = member.needs_state_from_its_cells();
-                rover.may_leave_snapshot = member.may_leave_snapshot(blobs);
                 let urgency = blobs.lacked().map(|it| member.urgency(it, blobs)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
                 rover.is_pressed = blobs.lacked().any(|it| it.kind == Kind::Announcement);
@@ -134,7 +138,7 @@ impl Round {
     pub fn read_text(
         &mut self,
         member: Option<&Member>,
-        relay_state: Option<&RelayState>,
+        mut relay_state: Option<&mut RelayState>,
     ) -> Option<()> {
         let text = self.player.text().filter(|_| self.preface.is_none())?;
         let (Text::Proposal(bytes) | Text::Report(bytes)) = text;
@@ -143,12 +147,13 @@ impl Round {
         if let Text::Report(_) = text {
             self.report = postcard::from_bytes(bytes).ok()?;
             // A relay knows rovers only by their aliases.
-            let awaited = self.report.awaited.iter();
-            self.report.awaited = awaited
+            let heard = self.report.heard.iter();
+            self.report.heard = heard
                 .filter_map(|&it| Some(row_cipher?.id_of(it)))
                 .collect();
-            self.report.awaited.sort_unstable();
+            self.report.heard.sort_unstable();
         } else {
+            self.sealed_header = relay_state.as_mut().and_then(|it| it.hold(bytes));
             let proposal = (row_cipher.zip(member))
                 .and_then(|(row_cipher, member)| row_cipher.open_proposal(bytes, &member.snapshot));
             let (entries, down) = match &proposal {
@@ -161,6 +166,7 @@ impl Round {
             self.report.stall =
                 Some(entries.map_or(Stall::FetchingSnapshot, |_| Stall::TooFewVotes));
             self.report.rovers_heard = Some(preface.rovers_heard);
+            self.report.relays_heard = Some(preface.relays_heard);
             self.report.relays_down = down;
         }
         let (fence, run) = (self.fleet.fence()?.fence(), self.report.run);
@@ -224,8 +230,10 @@ impl Round {
             return self.plan.clone();
         }
         match &self.player {
-            Player::Relay(it) => (block.roll_call == self.block.roll_call)
-                .then(|| Plan::of_relay(&it.plan_ahead(block, &self.voices), &self.fleet)),
+            Player::Relay(it) => Some(Plan::of_relay(
+                &it.plan_ahead(block, &self.voices),
+                &self.fleet,
+            )),
             Player::Rover(_) => None,
         }
     }

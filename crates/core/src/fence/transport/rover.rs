@@ -5,12 +5,12 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::blob_buffer::{BlobBuffer, Way};
+use super::blob_buffer::{BlobBuffer, Lane, Way};
 use super::spread::{self, Text};
 use crate::Discard;
 use crate::fence::Index;
 use crate::fence::access::{Act, CellDraws, RoverScheduler, Turns};
-use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Kind, Name, Outgoing, Sign};
+use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{Binding, Block, Layout, Timetable};
 
@@ -38,8 +38,6 @@ pub struct Rover {
     /// The tag of its announcement, and whether the fence lacks that.
     pub(super) announcement: u16,
     pub(super) is_pressed: bool,
-    /// Whether other cells may bring the snapshot, while its own carries its announcement or its orders.
-    pub(super) may_leave_snapshot: bool,
     pub(super) blob_buffer: BlobBuffer,
     pub(super) awaits_delivery: bool,
     /// What it sends in each of its turns of the blobs.
@@ -51,7 +49,6 @@ pub struct Rover {
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
     spread: spread::Spread,
-    has_voted: bool,
     is_decided: bool,
 }
 
@@ -61,14 +58,10 @@ struct Cell {
     salt: u64,
     name: Name,
     holdings: Holdings,
-    has_room: bool,
     granted: Option<usize>,
-    is_contested: bool,
     /// The rover's reservation, and which echo it last heard.
     reservation: Option<usize>,
     echoed: usize,
-    /// The reservations that its poll goes round.
-    reservations: usize,
 }
 
 impl Rover {
@@ -89,7 +82,6 @@ impl Rover {
             needs_state: false,
             announcement: 0,
             is_pressed: false,
-            may_leave_snapshot: false,
             ask: None,
             asked: [0; 3],
             awaits_delivery: true,
@@ -100,7 +92,6 @@ impl Rover {
             known_clone: None,
             heard_clone: None,
             spread: spread::Spread::default(),
-            has_voted: false,
             is_decided: false,
             layout,
             timetable,
@@ -122,16 +113,11 @@ impl Rover {
         }
     }
 
-    /// The proposal is on its disk.
-    pub fn cast_vote(&mut self) {
-        self.has_voted = self.spread.proposal().is_some();
-    }
-
     /// What the radio does in each slot of the block.
     pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
         let block = &self.block;
         let listens = match block.stage {
-            Contest | Blobs | Poll => {
+            Contest | Blobs => {
                 return (self.rover_scheduler).plan(&self.timetable, block, draws, |it, salt| {
                     self.turns(it, salt)
                 });
@@ -144,7 +130,7 @@ impl Rover {
             Beacon => self.cells.is_empty(),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Reports | Watch | Gather | Pool | Offers | Locks | Launch
-            | Heartbeat | Count => false,
+            | VoterEntries | Count => false,
         };
         debug_assert!(!listens || block.stage.is_for_rovers());
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
@@ -164,14 +150,6 @@ impl Rover {
     /// A listener may fail before it passes an entry on, so a rover contends while it hears none of its own.
     fn turns(&self, listener: Index, salt: u64) -> Option<Turns> {
         let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;
-        if self.block.stage == Poll {
-            let (reservation, reservations) = (cell.reservation?, cell.reservations);
-            // With no vote it sends filler, or a post that hears it would know of an abort.
-            return Some(Turns::Admitted {
-                reservation,
-                reservations,
-            });
-        }
         let shares_blobs = self.timetable.load().shares_blobs;
         if self.block.stage == Blobs {
             return match shares_blobs {
@@ -183,9 +161,8 @@ impl Rover {
         }
         let is_kept =
             |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
-        // A second reservation saves its vote if the first listener fails, and doubles its blobs.
-        let seeks_another =
-            (cell.has_room || self.is_pressed && !shares_blobs) && cell.reservation.is_none();
+        // A second reservation doubles its blobs, which an announcement needs.
+        let seeks_another = self.is_pressed && !shares_blobs && cell.reservation.is_none();
         let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
         // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
         let has_turn = (self.known_clone)
@@ -245,21 +222,10 @@ impl Rover {
 
     /// Chooses what to send at `offset` in the blobs. It hears nothing between its turns.
     pub(super) fn wrap_blob(&mut self, offset: usize, draw: u64) {
-        let left_out = self.leaves_snapshot(offset, draw).then_some(Kind::Snapshot);
-        if let Some(blob) = self.blob_buffer.due_without(left_out, Way::Around, draw) {
+        if let Some(blob) = (self.blob_buffer).due(&[Lane::News, Lane::Rovers], Way::Around, draw) {
             self.blob_buffer.note_sent(Way::Around, &blob);
             self.blobs.insert(offset, CellBlob { blob });
         }
-    }
-
-    /// No run commits without the snapshot, so not every cell may leave it to the others. Where two reservations
-    /// have the same errand, most cells may have one. Orders also spare half of the turns that they leave over.
-    fn leaves_snapshot(&self, offset: usize, draw: u64) -> bool {
-        let cell = self.listener_at(offset).and_then(|it| self.cells.get(&it));
-        let is_busy = self.is_pressed || self.blob_buffer.has_unsent(Kind::Orders);
-        self.may_leave_snapshot
-            && cell.is_none_or(|it| !it.is_contested)
-            && (is_busy || draw.is_multiple_of(2))
     }
 
     /// One that needs the state leaves every second cell to others, and all if its announcement is no news.
@@ -279,10 +245,9 @@ impl Rover {
         match self.block.stage {
             Contest => out.emit(&self.entry_for(self.listener_at(offset)?)?),
             Blobs => out.emit(self.blobs.get(&offset)?),
-            Poll => out.emit(&self.has_voted.then_some(frames::Vote)?),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Invitations | Echoes | Reports | Watch | Gather | Pool
-            | Offers | Locks | Launch | Spread | Heartbeat | Count | Decision | Delivery
+            | Offers | Locks | Launch | Spread | VoterEntries | Count | Decision | Delivery
             | Beacon => None,
         }
     }
@@ -302,8 +267,7 @@ impl Rover {
         let frame = Incoming::new(self.timetable.format(), body)?;
         let (sign, from) = (frame.sign, frame.station()?);
         match self.block.stage {
-            Invitations if self.block.nth == 0 => self.hear_invitation(from, frame.parse()?)?,
-            Invitations => self.hear_poll_invitation(from, frame.parse()?)?,
+            Invitations => self.hear_invitation(from, frame.parse()?)?,
             Echoes => self.hear_echo(from, sign, frame.parse()?)?,
             Spread => self.spread.overhear(frame.parse()?)?,
             Decision => self.is_decided = true,
@@ -313,7 +277,7 @@ impl Rover {
             }
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Contest | Reports | Blobs | Watch | Gather | Pool | Offers
-            | Locks | Launch | Heartbeat | Poll | Count | Beacon => {
+            | Locks | Launch | VoterEntries | Count | Beacon => {
                 return Err(Discard::Unexpected);
             }
         }
@@ -342,26 +306,12 @@ impl Rover {
             salt,
             name,
             holdings,
-            has_room: false,
             granted: None,
-            is_contested: false,
             reservation: None,
             echoed: 0,
-            reservations: 0,
         };
         self.cells.insert(from, cell);
         self.name = Some(self.name.map_or(name, |it| it.min(name)));
-        Ok(())
-    }
-
-    fn hear_poll_invitation(
-        &mut self,
-        from: Index,
-        invitation: frames::PollInvitation,
-    ) -> Result<(), Discard> {
-        self.invite(from, invitation.salt)?;
-        let cell = (self.cells.get_mut(&from)).filter(|it| it.salt == invitation.salt);
-        cell.ok_or(Discard::Unrelated)?.reservations = invitation.reservations;
         Ok(())
     }
 
@@ -370,8 +320,7 @@ impl Rover {
         let is_inviter = |it: &&mut Cell| Sign::new(from, format.stations, it.salt) == sign;
         let cell = (self.cells.get_mut(&from).filter(is_inviter)).ok_or(Discard::Unrelated)?;
         self.asked = self.asked.max(echo.oldest_ask);
-        (cell.echoed, cell.has_room) = (self.block.nth, echo.has_room);
-        (cell.granted, cell.is_contested) = (echo.granted, echo.is_contested);
+        (cell.echoed, cell.granted) = (self.block.nth, echo.granted);
         for frames::Admission { reservation, rover } in echo.admitted {
             if rover == self.sign {
                 cell.reservation = Some(reservation);
@@ -411,7 +360,7 @@ impl Rover {
     }
 }
 
-/// All that bears on entries, proposals and votes.
+/// All that bears on entries and proposals.
 impl Hash for Rover {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.is_barred, self.name, &self.entry, self.known_clone).hash(state);

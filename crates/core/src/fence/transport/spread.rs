@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Discard;
 use crate::fence::Index;
 use crate::fence::frames::{Piece, TextId};
+use crate::fence::timetable::Timetable;
 use crate::snapshot::hash;
 use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::mix::mix;
@@ -32,10 +33,12 @@ impl Text {
     }
 }
 
-/// The invariant: once it holds a whole proposal, it follows no other.
+/// The invariants: it follows a proposal only once that is chosen, and no other once it holds one whole.
 #[derive(Clone, Default)]
 pub(super) struct Spread {
-    /// The best text that it has met.
+    /// What it has of a launch before the locks, which they may not choose.
+    draft: Option<(TextId, Blob)>,
+    /// The best text that it has met since.
     followed: Option<TextId>,
     blob: Blob,
     /// What has been sent from as far out as this station, so that it need not be again.
@@ -52,16 +55,35 @@ struct Neighbour {
 }
 
 impl Spread {
-    /// Starts with the station's own draft.
-    pub fn launch(&mut self, text: Text, piece_len: usize) {
-        assert!(self.followed.is_none(), "no piece comes before the launch");
+    /// Takes the station's own draft, to launch it.
+    pub fn hold_draft(&mut self, text: &Text, timetable: &Timetable) {
         let (is_proposal, digest) = (matches!(text, Text::Proposal(_)), text.digest());
-        if let Some(blob) = Blob::pack(&digest, &text, piece_len) {
-            self.followed = Some(TextId {
-                is_proposal,
-                digest,
-            });
-            (self.blob, self.text) = (blob, Some(text));
+        let pieces = timetable.text_pieces() * usize::from(is_proposal);
+        let blob = Blob::pack_padded(&digest, text, timetable.format().text_piece_len, pieces);
+        let id = TextId {
+            is_proposal,
+            digest,
+        };
+        self.draft = blob.map(|it| (id, it));
+    }
+
+    /// The `nth` piece of that alone.
+    pub fn draft_piece(&self, nth: usize) -> Option<Piece> {
+        let (id, blob) = self.draft.as_ref()?;
+        plain_piece(*id, blob, nth)
+    }
+
+    pub fn hear_draft(&mut self, piece: Piece) {
+        let (id, blob) = self.draft.get_or_insert((piece.text, Blob::default()));
+        if *id == piece.text {
+            blob.add(piece.share);
+        }
+    }
+
+    /// Follows the draft that it holds, if that has this `digest`.
+    pub fn choose(&mut self, digest: u64) {
+        if let Some(&(id, _)) = self.draft.as_ref().filter(|it| it.0.digest == digest) {
+            _ = self.follow(id);
         }
     }
 
@@ -81,6 +103,11 @@ impl Spread {
         Some(self.followed.filter(|it| it.is_proposal)?.digest)
     }
 
+    /// For a model checker.
+    pub fn draft_id(&self) -> Option<(u64, usize)> {
+        (self.draft.as_ref()).map(|(id, blob)| (id.digest, blob.rank()))
+    }
+
     pub fn proposal(&self) -> Option<&[u8]> {
         match &self.text {
             Some(Text::Proposal(bytes)) => Some(bytes),
@@ -96,7 +123,12 @@ impl Spread {
 
     /// What it says at this `distance` from the root, in the spread.
     pub fn sum(&self, distance: u16, offset: usize, draw: u64) -> Option<Piece> {
-        self.piece(distance, self.due(offset, draw)?)
+        Some(Piece {
+            distance,
+            text: self.followed?,
+            progress: self.blob.progress(),
+            share: self.due(offset, draw)?,
+        })
     }
 
     /// A sum that has not passed yet, or else one from the first generation in which it can help a neighbour.
@@ -122,18 +154,9 @@ impl Spread {
         self.blob.share(generation, draw)
     }
 
-    /// The `nth` piece alone, for the launch.
+    /// The `nth` piece alone, for the launch that follows the locks.
     pub fn plain_piece(&self, nth: usize) -> Option<Piece> {
-        self.piece(0, self.blob.row(nth.checked_rem(self.blob.pieces())?)?)
-    }
-
-    fn piece(&self, distance: u16, share: Share) -> Option<Piece> {
-        Some(Piece {
-            distance,
-            text: self.followed?,
-            progress: self.blob.progress(),
-            share,
-        })
+        plain_piece(self.followed?, &self.blob, nth)
     }
 
     /// [`hear`](Self::hear) for a rover, which passes nothing on and so has no use for pieces of a whole.
@@ -165,19 +188,41 @@ impl Spread {
 
     fn follow(&mut self, met: TextId) -> Result<(), Discard> {
         if Some(met) > self.followed && self.proposal().is_none() {
-            *self = Spread::default();
+            let own = self.draft.take_if(|it| it.0 == met);
+            *self = Spread {
+                draft: self.draft.take(),
+                followed: Some(met),
+                blob: own.map(|it| it.1).unwrap_or_default(),
+                ..Spread::default()
+            };
+            self.unpack(met);
         }
-        (*self.followed.get_or_insert(met) == met)
+        (self.followed == Some(met))
             .then_some(())
             .ok_or(Discard::Unrelated)
     }
 
     fn add(&mut self, piece: Piece) {
-        if self.text.is_none() && self.blob.add(piece.share) && self.blob.is_whole() {
-            self.text = self.blob.unpack(&piece.text.digest);
+        if self.text.is_none() && self.blob.add(piece.share) {
+            self.unpack(piece.text);
+        }
+    }
+
+    fn unpack(&mut self, id: TextId) {
+        if self.blob.is_whole() {
+            self.text = self.blob.unpack(&id.digest);
             if self.text.is_none() {
                 self.blob.reject();
             }
         }
     }
+}
+
+fn plain_piece(text: TextId, blob: &Blob, nth: usize) -> Option<Piece> {
+    Some(Piece {
+        distance: 0,
+        text,
+        progress: blob.progress(),
+        share: blob.row(nth.checked_rem(blob.pieces())?)?,
+    })
 }

@@ -11,12 +11,14 @@ use super::batteries;
 use super::blob_buffer::BlobBuffer;
 use super::member::Member;
 use super::player::Player;
+use super::relay::Relay;
 use super::relay_state::{Preface, RelayState, rovers};
 use super::round::Round;
 use super::rover::Rover;
 use super::spread::Text;
 use super::voices::Voices;
 use crate::carrier::{Carrier, Progress};
+use crate::chain::{Disk, Header};
 use crate::fence::frames::Sign;
 use crate::fence::timetable::{Stage, Timetable};
 use crate::fence::{Index, LinkEstimates};
@@ -42,6 +44,8 @@ pub(crate) struct Fenced {
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
     last_preface: Preface,
+    /// That of the last run, if a fixed station saw it decided.
+    decided_header: Option<Header>,
 }
 
 impl Fenced {
@@ -61,6 +65,7 @@ impl Fenced {
             round: None,
             last_report: None,
             last_preface: Preface::default(),
+            decided_header: None,
         };
         (it.relay_state.is_some() || it.member.is_some()).then_some(it)
     }
@@ -112,8 +117,9 @@ impl Carrier for Fenced {
         let Some(mut round) = self.round.take() else {
             return;
         };
+        self.decided_header = round.sealed_header.filter(|_| round.player.is_decided());
         if let (Some(relay_state), Player::Relay(relay)) = (&mut self.relay_state, &round.player) {
-            relay_state.end_run(relay);
+            relay_state.end_run(relay, self.decided_header.is_some());
         }
         if let Player::Rover(rover) = &round.player {
             self.known_clone = rover.next_clone();
@@ -171,10 +177,10 @@ impl Carrier for Fenced {
         };
         round.end_block();
         if block.stage == Stage::Contest {
-            round.offer(&self.announcements);
+            round.offer(&self.announcements, self.relay_state.as_ref());
             self.member.as_mut().and_then(|it| round.hand_in(it));
         } else if block.index > self.timetable.last(Stage::Spread) {
-            round.read_text(self.member.as_ref(), self.relay_state.as_ref());
+            round.read_text(self.member.as_ref(), self.relay_state.as_mut());
         }
         let seed = mix(self.salt ^ round.report.run, self.id.into());
         round.begin(block, self.member.as_mut(), self.relay_state.as_mut(), seed);
@@ -194,18 +200,49 @@ impl Carrier for Fenced {
         self.round.as_ref()?.proposal.as_ref()
     }
 
+    fn takes_voters_entry(&self) -> bool {
+        self.round.as_ref().is_some_and(|it| {
+            let is_early = it.block.index < self.timetable.last(Stage::VoterEntries);
+            is_early && !it.has_entered && it.player.relay().is_some_and(Relay::may_enter)
+        })
+    }
+
+    fn enter_as_voter(&mut self, disk: Disk) {
+        if let (Some(round), Some(relay_state)) = (&mut self.round, &self.relay_state)
+            && let Player::Relay(relay) = &mut round.player
+        {
+            round.has_entered = true;
+            relay.enter_voter(relay_state.entry(disk));
+        }
+    }
+
+    fn sealed_header(&self) -> Option<Header> {
+        self.round.as_ref()?.sealed_header
+    }
+
+    fn replica(&self) -> Option<Vec<u8>> {
+        self.relay_state.as_ref()?.bytes.clone()
+    }
+
+    fn hold_replica(&mut self, bytes: &[u8]) -> Option<Header> {
+        self.relay_state.as_mut()?.hold(bytes)
+    }
+
     /// An entry is an endorsement, unless no relay was there to hear it, or word came that it made no proposal.
     fn may_have_endorsed(&self) -> bool {
-        let is_open =
-            |it: &Round| it.has_heard && !matches!(it.player.text(), Some(Text::Report(_)));
-        self.member.as_ref().is_some_and(|it| it.row.is_some())
-            && self.round.as_deref().is_some_and(is_open)
+        let has_row = self.member.as_ref().is_some_and(|it| it.row.is_some());
+        self.round.as_ref().is_some_and(|it| {
+            let is_open = it.has_heard && !matches!(it.player.text(), Some(Text::Report(_)));
+            is_open && (has_row || it.has_entered)
+        })
     }
 
     fn cast_vote(&mut self) {
-        if let Some((round, member)) = self.round.as_mut().zip(self.member.as_ref()) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.sealed_header.is_some())
+            && let Player::Relay(relay) = &mut round.player
+        {
             round.progress.voted = true;
-            round.player.cast_vote(member.number);
+            relay.cast_vote();
         }
     }
 
@@ -214,8 +251,8 @@ impl Carrier for Fenced {
         is_read && (self.round.as_ref()).is_some_and(|it| it.player.is_decided())
     }
 
-    fn decided_header(&self) -> Option<crate::chain::Header> {
-        self.relay_state.as_ref()?.replica.decided_header()
+    fn decided_header(&self) -> Option<Header> {
+        self.decided_header
     }
 
     fn has_foreign_own_entry(&self) -> bool {
@@ -243,10 +280,7 @@ impl Carrier for Fenced {
 
     fn progress(&self) -> Progress {
         let progress = (self.round.as_ref()).map_or_else(Progress::default, |it| it.progress);
-        let votes = match self.player() {
-            Some(Player::Relay(it)) => it.votes().rows().len(),
-            Some(Player::Rover(_)) | None => progress.voted.into(),
-        };
+        let votes = (self.player().and_then(Player::relay)).map_or(0, |it| it.votes().len());
         let invited = self.rover().is_some_and(Rover::is_invited);
         Progress {
             votes,
@@ -334,7 +368,10 @@ impl Carrier for Fenced {
 
     fn fingerprint(&self, mut state: &mut dyn Hasher) {
         let own = self.member.as_ref().map(|it| (&it.snapshot, &it.row));
-        let replica = self.relay_state.as_ref().map(|it| &it.replica);
+        let replica = self
+            .relay_state
+            .as_ref()
+            .map(|it| (&it.replica, it.has_committed));
         (own, replica, self.player(), self.progress().voted).hash(&mut state);
     }
 }

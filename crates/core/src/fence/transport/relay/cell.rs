@@ -5,7 +5,7 @@ use super::naming::AcceptorList;
 use super::reservation_table::ReservationTable;
 use crate::fence::Index;
 use crate::fence::access::{CallRequest, RelayScheduler};
-use crate::fence::frames::{Call, CallRequests, Echo, Invitation, PollInvitation, Sign};
+use crate::fence::frames::{Call, CallRequests, Echo, Invitation, Sign};
 use crate::fence::timetable::Block;
 
 /// The last echoes say who has the blobs. One alone might be lost.
@@ -61,13 +61,6 @@ impl Cell {
         }
     }
 
-    pub fn poll_invitation(&self, context: &Context) -> PollInvitation {
-        PollInvitation {
-            salt: context.salt,
-            reservations: self.reservations.given(),
-        }
-    }
-
     pub fn admit(&mut self, rover: Sign, urgency: u8) {
         self.reservations.hear(rover, urgency);
     }
@@ -78,9 +71,8 @@ impl Cell {
         }
     }
 
-    pub fn echo(&self, context: &Context, block: &Block, oldest_ask: [u8; 3]) -> Echo {
-        let has_room = (context.timetable).has_room(block.nth, self.reservations.given());
-        self.reservations.echo(oldest_ask, has_room)
+    pub fn echo(&self, oldest_ask: [u8; 3]) -> Echo {
+        self.reservations.echo(oldest_ask)
     }
 
     pub fn note_echoed(&mut self) {

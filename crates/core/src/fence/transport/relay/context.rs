@@ -16,7 +16,7 @@ pub(super) struct Context {
     pub salt: u64,
     pub sign: Sign,
     pub run: Run,
-    /// An earlier start may have locked a draft in this run.
+    /// An earlier start may have entered this run, or locked a draft in it.
     pub is_barred: bool,
     pub carryover: Carryover,
 }

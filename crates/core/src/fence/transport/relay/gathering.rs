@@ -2,7 +2,7 @@
 //! delivery takes some of those blobs out again.
 
 use super::super::batteries;
-use super::super::blob_buffer::{BlobBuffer, Way};
+use super::super::blob_buffer::{BlobBuffer, Lane, Way};
 use super::super::gather::{Gather, Turn};
 use super::context::Context;
 use super::roll::Attendee;
@@ -13,7 +13,7 @@ use crate::wire::mix::mix;
 
 #[derive(Clone)]
 pub(super) struct Gathering {
-    entries: Gather,
+    rows: Gather,
     /// They last from run to run, so the station lends them.
     pub blobs: BlobBuffer,
     /// The frames that it has heard in the gather, which fixed stations send whatever they hold.
@@ -23,14 +23,14 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(context: &Context) -> Gathering {
         Gathering {
-            entries: Gather::of_entries(context.format()),
+            rows: Gather::new(context.format()),
             blobs: BlobBuffer::new(&context.timetable),
             frames_heard: 0,
         }
     }
 
-    pub fn entries(&self) -> &Gather {
-        &self.entries
+    pub fn rows(&self) -> &Gather {
+        &self.rows
     }
 
     pub fn frames_heard(&self) -> usize {
@@ -39,38 +39,35 @@ impl Gathering {
 
     pub fn add_attendee(&mut self, context: &Context, it: Attendee) {
         if !it.has_moved {
-            self.entries.add_station(it.station);
+            self.rows.add_station(it.station);
         }
         if let Some(place) =
             batteries::place(it.station, context.carryover.runs_played).filter(|_| it.battery > 0)
         {
-            self.entries.add_level(place, it.battery);
+            self.rows.add_level(place, it.battery);
         }
-    }
-
-    /// Says that the relay holds the root's announcement. A guard on a roll has no row until a listener has reported it.
-    pub fn mark_own_row(&mut self, context: &Context) {
-        self.entries.add_holder(None, Some(context.station));
     }
 
     /// Takes one from the relay's own cell, or that of the rover that is parked as this station.
     pub fn add_entry(&mut self, rover: u16, row: &[u8], is_holder: bool, ask: Option<Ask>) {
-        self.entries.add(rover, row);
-        self.entries.add_holder(is_holder.then_some(rover), None);
-        ask.inspect(|&it| self.entries.add_ask(it));
+        self.rows.add(rover, row);
+        if is_holder {
+            self.rows.add_holder(rover);
+        }
+        ask.inspect(|&it| self.rows.add_ask(it));
     }
 
     pub fn oldest_ask(&self) -> [u8; 3] {
-        self.entries.asks().map(Ask::head).max().unwrap_or_default()
+        self.rows.asks().map(Ask::head).max().unwrap_or_default()
     }
 
     /// Begins the gather's second play.
     pub fn recall(&mut self, route: Route) {
-        self.entries.recall(route.distance);
+        self.rows.recall(route.distance);
     }
 
     pub fn frame(&self, route: Route, offset: usize) -> Gathered {
-        let rows = || Cargo::Rows(self.entries.list(route.turn(offset), route.row_room()));
+        let rows = || Cargo::Rows(self.rows.list(route.turn(offset), route.row_room()));
         Gathered {
             distance: route.front(offset),
             cargo: self.blob(route, offset).map_or_else(rows, Cargo::Blob),
@@ -80,14 +77,14 @@ impl Gathering {
     pub fn note_sent(&mut self, route: Route, offset: usize) {
         match self.blob(route, offset) {
             Some(blob) => self.blobs.note_sent(way(route, route.front(offset)), &blob),
-            None => self.entries.note_sent(route.turn(offset), route.row_room()),
+            None => self.rows.note_sent(route.turn(offset), route.row_room()),
         }
     }
 
     pub fn hear(&mut self, route: Route, frame: Gathered) {
         self.frames_heard += usize::from(route.block.stage == Stage::Gather);
         match frame.cargo {
-            Cargo::Rows(rows) => self.entries.hear(frame.distance, &rows),
+            Cargo::Rows(rows) => self.rows.hear(frame.distance, &rows),
             Cargo::Blob(blob) => self
                 .blobs
                 .hear(blob, Some(way(route, frame.distance)), false),
@@ -96,18 +93,22 @@ impl Gathering {
 
     pub fn lacked(&self, context: &Context) -> Lacked {
         Lacked {
-            rows: self.entries.lacked(Lacked::row_room(context.format())),
+            rows: self.rows.lacked(Lacked::row_room(context.format())),
         }
     }
 
     pub fn hear_lacked(&mut self, lacked: Lacked) {
-        self.entries.hear_lacked(&lacked.rows);
+        self.rows.hear_lacked(&lacked.rows);
     }
 
+    /// An announcement that the fence has had takes turns with results, whether or not there are any.
     pub fn delivery(&self, route: Route, offset: usize) -> Option<Delivery> {
+        let draw = route.draw(offset);
+        let due = |lane| self.blobs.due(&[lane], Way::Outward, draw);
+        let repeat = || mix(draw, 3).is_multiple_of(2).then(|| due(Lane::Repeats))?;
         Some(Delivery {
             distance: route.distance,
-            blob: self.blobs.due(Way::Outward, route.draw(offset))?,
+            blob: (due(Lane::News).or_else(repeat)).or_else(|| due(Lane::Rovers))?,
         })
     }
 
@@ -123,28 +124,37 @@ impl Gathering {
         self.blobs.hear(frame.blob, Some(way), true);
     }
 
-    /// The sum of a blob that has this turn. What nobody else holds goes first, and then what the
-    /// turn brings nearer the root. Of each, rows go before blobs, for as long as they have their time.
+    /// The sum of a blob that has this turn. Relays' go first, so that rovers cannot hold them up.
     fn blob(&self, route: Route, offset: usize) -> Option<BlobShare> {
-        let (turn, draw, stage) = (route.turn(offset), route.draw(offset), route.block.stage);
-        let is_late =
-            stage == Stage::Pool || stage == Stage::Gather && route.rows_have_passed(offset);
-        let (unsent, onward) = (
-            Turn {
-                front: u16::MAX,
-                ..turn
-            },
-            way(route, turn.front),
-        );
-        let way = match () {
-            () if self.entries.has_news(unsent) => return None,
-            () if self.blobs.has_news(Way::Around) => Way::Around,
-            () if turn.due == 0 || !is_late && self.entries.has_news(turn) => return None,
-            () if self.blobs.has_news(onward) => onward,
-            () if stage == Stage::Pool || is_late && draw % 2 == 0 => Way::Around,
-            () => return None,
+        let (turn, draw, block) = (route.turn(offset), route.draw(offset), route.block);
+        let is_late = block.stage == Stage::Pool
+            || block.stage == Stage::Gather && route.rows_have_passed(offset);
+        let (onward, is_spare) = (way(route, turn.front), is_late && draw % 2 == 0);
+        let due = |lane, way| self.blobs.due(&[lane], way, mix(draw, 0));
+        let of_relays = |lane, repeats: bool| {
+            let mut ways = [Way::Around, onward].into_iter();
+            let way = ways.find(|&it| self.blobs.has_news(lane, it));
+            due(lane, way.or(repeats.then_some(Way::Around))?)
         };
-        self.blobs.due(way, mix(draw, 0))
+        // Nobody is nearer the root to make up for a frame that the acceptors have lost.
+        let is_last_hop = turn.is_central && block.nth == 0 && draw % 3 == 0;
+        let of_rovers = || {
+            // What nobody else holds goes first, and then what the turn brings nearer the root. Of each, rows
+            // go before blobs, for as long as they have their time.
+            let front = u16::MAX;
+            let way = match () {
+                () if self.rows.has_news(Turn { front, ..turn }) => return None,
+                () if self.blobs.has_news(Lane::Rovers, Way::Around) => Way::Around,
+                () if turn.due == 0 || !is_late && self.rows.has_news(turn) => return None,
+                () if self.blobs.has_news(Lane::Rovers, onward) => onward,
+                () if block.stage == Stage::Pool || is_spare => Way::Around,
+                () => return None,
+            };
+            due(Lane::Rovers, way)
+        };
+        (of_relays(Lane::Replica, is_spare || is_last_hop))
+            .or_else(|| of_relays(Lane::News, is_spare))
+            .or_else(of_rovers)
     }
 }
 

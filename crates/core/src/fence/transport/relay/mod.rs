@@ -5,23 +5,23 @@
 //! |---|---|---|
 //! | `roll` | The roll call, the verdicts and the raises | Who is up, and the list that it would name |
 //! | `hearsay` | Those, the naming and each watch | Who is down |
-//! | `naming` | The first raises and the naming | The run's one list of acceptors |
+//! | `naming` | The raises and the naming | The run's one list of acceptors |
 //! | `cell` | The call requests, the invitations and the echoes | The reservations |
-//! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The entries and the blobs |
+//! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The rovers' entries, and the blobs |
 //! | `acceptor` | The offers and the locks | The text to launch |
 //! | `spread` | The launch and the spread | The proposal |
-//! | `tally` | The poll, the count and the decision | Whether that is decided |
+//! | `tally` | The voters' entries, and the count | Who has entered, and who has voted |
 //!
 //! The invariants, each asserted where it could break:
 //!
 //! 1. Blocks begin in their order, and each at most once.
 //! 2. Its list of acceptors is fixed before it takes or sends any entry.
-//! 3. A start that may not be the first of its run is no acceptor.
+//! 3. A start that may not be the first of its run makes no entry, and is no acceptor.
 //! 4. A proposal that it holds whole never changes.
 //! 5. It takes votes, and word of a quorum, only for a proposal that it follows.
 //!
 //! No frame can break one. A frame is parsed whole before any part sees it, and a bad one is a [`Discard`].
-//! Nothing from a rover's frame reaches the scheduler.
+//! Nothing from a rover's frame reaches the scheduler, or bears on whether the run commits.
 
 mod acceptor;
 mod cell;
@@ -47,13 +47,13 @@ use self::hearsay::{HeardListener, Hearsay};
 use self::naming::{AcceptorList, BestList};
 use self::roll::Roll;
 use self::route::Route;
-use self::tally::{Knowledge, Tally};
+use self::tally::Tally;
 use super::blob_buffer::BlobBuffer;
 use super::spread::Text;
 use super::{Drafter, gather, spread};
 use crate::basics::Fixed;
 use crate::fence::access::{Act, CellDraws, RelayScheduler};
-use crate::fence::frames::{self, Ask, Holdings, Incoming, Outgoing, Sign};
+use crate::fence::frames::{self, Ask, Holdings, Incoming, Outgoing, Sign, VOTER_ENTRY};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{Binding, Block, Layout, Timetable};
 use crate::fence::{Index, LinkEstimates, Step};
@@ -75,7 +75,22 @@ pub struct Relay {
     gathering: Gathering,
     acceptor: Option<Acceptor>,
     spread: spread::Spread,
-    tally: Tally,
+    /// Its own, until its turn comes.
+    entry: Option<u64>,
+    entries: Tally,
+    votes: Tally,
+    is_decided: bool,
+}
+
+/// What one fixed station has entered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct VoterEntry {
+    /// That station.
+    pub station: Index,
+    /// What it has said of its disk. Only the [`Drafter`] reads this.
+    pub statement: u64,
+    /// Whether it holds the root's announcement.
+    pub is_holder: bool,
 }
 
 /// A relay's [`Route`]. A method would borrow its parts too.
@@ -125,7 +140,10 @@ impl Relay {
             gathering: Gathering::new(&context),
             acceptor: None,
             spread: spread::Spread::default(),
-            tally: Tally::new(&context),
+            entry: None,
+            entries: Tally::default(),
+            votes: Tally::default(),
+            is_decided: false,
             context,
         }
     }
@@ -170,12 +188,18 @@ impl Relay {
                 self.hearsay = Hearsay::new(context.station);
                 (self.roll.unlisted(context))
                     .inspect(|&it| self.gathering.add_attendee(context, it));
-                self.mark_own_row();
             }
             Echoes => self.cell.begin_echoes(context, block),
             Watch if !block.begins_watch() => self
                 .hearsay
                 .miss_the_flooded(self.scheduler.roll_call_mut()),
+            VoterEntries => {
+                if let Some(entry) = self.entry.filter(|_| self.naming.outcome().is_some()) {
+                    assert!(!context.is_barred, "it may have entered under another list");
+                    self.entries
+                        .sign(context, entry << 1 | u64::from(self.is_holder()));
+                }
+            }
             Gather if is_again => self.gathering.recall(route),
             Pool => {
                 let (down, heard) = (
@@ -187,36 +211,23 @@ impl Relay {
                 self.scheduler
                     .appoint(self.acceptor.as_ref().map(|it| it.appointment));
             }
-            Offers => (self.acceptor.iter_mut())
-                .for_each(|it| it.offer(drafter.draft(self.gathering.entries()))),
+            Offers => {
+                let entries = self.entries();
+                let draft = || drafter.draft(&entries, self.gathering.rows());
+                self.acceptor.iter_mut().for_each(|it| it.offer(draft));
+            }
             Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
-            Launch => self.launch(),
+            Launch => {
+                let launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
+                (self.scheduler).set_proposer(self.acceptor.as_ref().is_some_and(launch));
+            }
             Spread if is_again => self.spread.recall(),
-            Count if is_again => self.tally.recall(route),
             Decision => {
-                let is_quorum = |proposal| drafter.is_quorum(proposal, self.tally.votes());
-                let is_quorum = self.spread.proposal().is_some_and(is_quorum);
-                self.tally.conclude(route, is_quorum);
+                let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
+                self.is_decided = self.spread.proposal().is_some_and(is_quorum);
             }
             Gossip | Silence | RollCall | Verdicts | Raises | CallRequests | Acknowledgements
-            | Contest | Reports | Blobs | Watch | Gather | Spread | Heartbeat | Poll | Count
-            | Delivery | Beacon => {}
-        }
-    }
-
-    fn launch(&mut self) {
-        assert!(
-            self.acceptor.is_none() || !self.context.is_barred,
-            "an earlier start may have locked another draft"
-        );
-        if let Some(launch) = self.acceptor.as_mut().and_then(Acceptor::launch) {
-            if launch.is_proposer {
-                self.scheduler.make_proposer();
-            }
-            if let Some(text) = launch.text {
-                self.spread
-                    .launch(text, self.context.format().text_piece_len);
-            }
+            | Contest | Reports | Blobs | Watch | Gather | Spread | Count | Delivery | Beacon => {}
         }
     }
 
@@ -225,7 +236,7 @@ impl Relay {
         self.plan_ahead(&self.block, draws)
     }
 
-    /// The same for a later block that rests on the same roll call, as things stand.
+    /// The same for a later block, as things stand.
     pub(super) fn plan_ahead(&self, block: &Block, draws: &dyn CellDraws) -> Vec<Act<Step>> {
         self.scheduler.plan(&self.context.timetable, block, draws)
     }
@@ -251,36 +262,34 @@ impl Relay {
         match block.stage {
             RollCall => out.emit(&Roll::answer(context, scheduler, offset)?),
             Verdicts => out.emit(&self.roll.verdict(scheduler, &self.hearsay)?),
-            Raises if block.is_early_raise() => out.emit(&frames::RaiseAndNaming {
+            Raises => out.emit(&frames::RaiseAndNaming {
                 raise: Roll::raise(scheduler),
                 naming: self.naming_frame(),
             }),
-            Raises | Heartbeat => out.emit(&Roll::raise(scheduler)),
             Naming => out.emit(&self.naming_frame()),
             CallRequests => out.emit(&Cell::call_requests(context, scheduler)?),
             Acknowledgements => out.emit(&frames::Acknowledgement),
-            Invitations if block.nth == 0 => {
-                out.emit(&Cell::invitation(context, self.naming.outcome()?))
-            }
-            Invitations => out.emit(&self.cell.poll_invitation(context)),
-            Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
+            Invitations => out.emit(&Cell::invitation(context, self.naming.outcome()?)),
+            Echoes => out.emit(&self.cell.echo(self.gathering.oldest_ask())),
             Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
+            VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
             Pool if asks(block, offset) => out.emit(&self.gathering.lacked(context)),
             Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
             Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),
             Locks => out.emit(&self.acceptor.as_ref()?.lock.locked()?),
+            Launch if block.nth == 0 => out.emit(&self.spread.draft_piece(offset)?),
             Launch => out.emit(&self.spread.plain_piece(offset)?),
             Spread => out.emit(
                 &self
                     .spread
                     .sum(route.distance, offset, route.draw(offset))?,
             ),
-            Count => out.emit(&self.tally.count(route, offset)),
-            Decision => out.emit(&self.tally.decision()?),
+            Count => out.emit::<frames::Count>(&self.votes.frame(route, offset)?),
+            Decision => out.emit(&self.is_decided.then_some(frames::Decision)?),
             Delivery => out.emit(&self.gathering.delivery(route, offset)?),
             // Its calls are filler, and the beacon has frames of its own.
-            Gossip | Silence | Contest | Blobs | Poll | Beacon => None,
+            Gossip | Silence | Contest | Blobs | Beacon => None,
         }
     }
 
@@ -299,11 +308,12 @@ impl Relay {
             Pool if asks(&self.block, offset) => {}
             Reports | Gather | Pool => self.gathering.note_sent(route, offset),
             Spread => self.spread.note_sent(offset, route.draw(offset)),
-            Count => self.tally.note_sent(route, offset),
+            VoterEntries => self.entries.note_sent(route, offset),
+            Count => self.votes.note_sent(route, offset),
             Delivery => self.gathering.note_delivered(route, offset),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Invitations | Contest | Blobs | Watch | Offers | Locks
-            | Launch | Heartbeat | Poll | Decision | Beacon => {}
+            | Launch | Decision | Beacon => {}
         }
     }
 
@@ -346,14 +356,11 @@ impl Relay {
                 self.hearsay.note(context, station);
                 (self.roll).hear_verdict(context, listener, &verdict, scheduler, &mut self.hearsay);
             }
-            Raises if block.is_early_raise() => {
+            Raises => {
                 let (from, frames::RaiseAndNaming { raise, naming }) = (station?, frame.parse()?);
                 self.roll.hear_raise(from, sign, raise, &mut self.scheduler);
                 // Its raise counts even over a link that works one way.
                 _ = self.hear_naming(from, naming);
-            }
-            Raises | Heartbeat => {
-                (self.roll).hear_raise(station?, sign, frame.parse()?, &mut self.scheduler)
             }
             Naming => self.hear_naming(station?, frame.parse()?)?,
             CallRequests => {
@@ -380,10 +387,10 @@ impl Relay {
                 (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
             }
             Pool if asks(block, offset) => self.gathering.hear_lacked(frame.parse()?),
-            Reports | Gather | Pool => {
-                self.gathering.hear(route, frame.parse()?);
-                self.mark_own_row();
-            }
+            Reports | Gather | Pool => self.gathering.hear(route, frame.parse()?),
+            VoterEntries => self
+                .entries
+                .hear(route, frame.parse::<frames::VoterEntries>()?),
             Offers | Locks => {
                 let lock = &mut self.acceptor.as_mut().ok_or(Discard::Unexpected)?.lock;
                 match block.stage == Offers {
@@ -391,12 +398,12 @@ impl Relay {
                     false => lock.hear_locked(frame.parse()?),
                 }
             }
+            Launch if block.nth == 0 => self.spread.hear_draft(frame.parse()?),
             Launch | Spread => {
                 (self.spread).hear(frame.parse()?, station?, offset, route.distance)?
             }
-            Poll => self.tally.add_vote(rover?),
-            Count => self.tally.hear_count(frame.parse()?),
-            Decision => self.tally.hear_decision(frame.parse()?),
+            Count => self.votes.hear(route, frame.parse::<frames::Count>()?),
+            Decision => self.is_decided = true,
             Delivery => self.gathering.hear_delivery(route, frame.parse()?),
             Gossip | Silence | Invitations | Echoes | Beacon => return Err(Discard::Unexpected),
         }
@@ -414,12 +421,6 @@ impl Relay {
                 .and_then(|it| AcceptorList::heard(context, from, it)),
         );
         Ok(())
-    }
-
-    fn mark_own_row(&mut self) {
-        if self.is_holder() {
-            self.gathering.mark_own_row(&self.context);
-        }
     }
 
     /// Whether it holds the root's announcement.
@@ -454,9 +455,25 @@ impl Relay {
         self.gathering.add_entry(number, row, self.is_holder(), ask);
     }
 
-    /// Takes that rover's vote.
-    pub(super) fn cast_vote(&mut self, number: u16) {
-        self.tally.add_vote(number);
+    /// Whether no earlier start can have entered this run.
+    pub(super) fn may_enter(&self) -> bool {
+        !self.context.is_barred
+    }
+
+    /// Takes its own entry as a voter, which goes under its one list.
+    pub fn enter_voter(&mut self, statement: u64) {
+        assert!(
+            statement >> (VOTER_ENTRY - 1) == 0,
+            "a frame has room for it"
+        );
+        self.entry = Some(statement).filter(|_| self.may_enter());
+    }
+
+    /// The proposal is on its disk. A vote that is late still goes in any turns that are left.
+    pub fn cast_vote(&mut self) {
+        if self.spread.proposal().is_some() {
+            self.votes.sign(&self.context, 0);
+        }
     }
 
     /// The proposal or the report, once it is whole.
@@ -473,14 +490,24 @@ impl Relay {
         self.roll.was_heard_badly()
     }
 
-    /// The entries that it has heard of.
-    pub fn entries(&self) -> &gather::Gather {
-        self.gathering.entries()
+    /// The rovers' entries that it has heard of.
+    pub fn rows(&self) -> &gather::Gather {
+        self.gathering.rows()
     }
 
-    /// The votes that it has heard of.
-    pub(super) fn votes(&self) -> &gather::Gather {
-        self.tally.votes()
+    /// The voters'.
+    pub(super) fn entries(&self) -> Vec<VoterEntry> {
+        let entry = |(station, statement): (_, u64)| VoterEntry {
+            station,
+            statement: statement >> 1,
+            is_holder: statement & 1 == 1,
+        };
+        Vec::from_iter(self.entries.signers(self.context.format()).map(entry))
+    }
+
+    /// Those whose votes it has heard of.
+    pub(super) fn votes(&self) -> Vec<Index> {
+        Vec::from_iter(self.votes.signers(self.context.format()).map(|it| it.0))
     }
 
     pub(super) fn blob_buffer(&self) -> &BlobBuffer {
@@ -497,10 +524,10 @@ impl Relay {
 
     /// Whether a quorum has voted for the proposal that it holds.
     pub(super) fn is_decided(&self) -> bool {
-        self.tally.knows() != Knowledge::Undecided && self.spread.proposal().is_some()
+        self.is_decided && self.spread.proposal().is_some()
     }
 
-    /// The snapshot that every acceptor holds, and the root's announcement.
+    /// The snapshot that the likely proposers hold, and the root's announcement.
     pub(super) fn acceptors_holdings(&self) -> Option<Holdings> {
         Some(self.naming.best()?.listed.holdings)
     }
@@ -517,17 +544,18 @@ impl Hash for Relay {
         (self.context.is_barred, self.naming.best().map(|it| it.name)).hash(state);
         (self.roll.answers(), &self.hearsay).hash(state);
         (self.scheduler.opening().is_some(), &self.cell).hash(state);
-        (self.entries().rows().chain(self.votes().rows())).for_each(|it| it.hash(state));
+        self.rows().rows().for_each(|it| it.hash(state));
+        (self.entry, self.entries(), self.votes(), self.is_decided).hash(state);
         (self.gathering.frames_heard(), self.blob_buffer()).hash(state);
         (self
             .acceptor
             .as_ref()
             .map(|it| (it.lock, it.draft_digest())))
         .hash(state);
-        (self.spread.digest(), self.text().is_some()).hash(state);
         (
-            self.tally.knows(),
-            self.tally.is_where_votes_end(route!(self)),
+            self.spread.draft_id(),
+            self.spread.digest(),
+            self.text().is_some(),
         )
             .hash(state);
     }

@@ -32,7 +32,7 @@ impl ReservationTable {
     }
 
     /// The reservations that it has given.
-    pub fn given(&self) -> usize {
+    fn given(&self) -> usize {
         self.admitted.len().min(self.reservations)
     }
 
@@ -54,31 +54,20 @@ impl ReservationTable {
         self.granted = self.granted.or(keenest);
     }
 
-    pub fn echo(&self, oldest_ask: [u8; 3], has_room: bool) -> Echo {
+    pub fn echo(&self, oldest_ask: [u8; 3]) -> Echo {
         let admission = |place: usize| Admission {
             reservation: place.min(self.reservations),
             rover: self.admitted[place].sign,
         };
         Echo {
             oldest_ask,
-            has_room,
             granted: self.granted,
-            is_contested: self.is_contested(),
             admitted: self.due().into_iter().map(admission).collect(),
         }
     }
 
     pub fn note_echoed(&mut self) {
         (self.due().into_iter()).for_each(|it| self.admitted[it].echoes += 1);
-    }
-
-    fn is_contested(&self) -> bool {
-        let urgency = self.granted.map(|it| self.admitted[it].urgency);
-        let rivals = self
-            .admitted
-            .iter()
-            .filter(|it| Some(it.urgency) == urgency);
-        rivals.count() > 1
     }
 
     fn due(&self) -> Vec<usize> {

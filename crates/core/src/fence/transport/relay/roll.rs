@@ -17,10 +17,17 @@ pub(super) struct Roll {
     link_estimates: LinkEstimates,
     answers: BTreeMap<Index, Sign>,
     attendance: Vec<Attendee>,
-    /// The seniors among those that have answered that hold another snapshot.
-    other_snapshots: Vec<Sign>,
+    /// What each of those has said of its snapshot.
+    snapshots: BTreeMap<Sign, Held>,
     /// How steadily listeners have heard its own answers.
     steadiness: i32,
+}
+
+/// Of a list's acceptors, the greatest is the proposer that may hold the oldest snapshot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    is_senior: bool,
+    age: u8,
 }
 
 /// What the gather reports of a fixed station.
@@ -39,7 +46,7 @@ impl Roll {
             link_estimates,
             answers: BTreeMap::new(),
             attendance: Vec::new(),
-            other_snapshots: Vec::new(),
+            snapshots: BTreeMap::new(),
             steadiness: 0,
         }
     }
@@ -86,7 +93,8 @@ impl Roll {
         let own = context.carryover;
         Some(RollAnswer {
             reply: scheduler.roll_call().sending(offset)?,
-            snapshot_mark: RollAnswer::mark(own.snapshot) * u8::from(own.is_senior),
+            snapshot_age: snapshot_age(context),
+            is_senior: own.is_senior,
             battery: own.battery,
         })
     }
@@ -106,9 +114,8 @@ impl Roll {
                 battery: 0,
             });
         }
-        if ![0, RollAnswer::mark(context.carryover.snapshot)].contains(&answer.snapshot_mark) {
-            self.other_snapshots.push(sign);
-        }
+        let (is_senior, age) = (answer.is_senior, answer.snapshot_age);
+        self.snapshots.insert(sign, Held { is_senior, age });
     }
 
     pub fn verdict(&self, scheduler: &RelayScheduler, hearsay: &Hearsay) -> Option<Verdict> {
@@ -167,12 +174,25 @@ impl Roll {
         let further = hearsay.listeners().iter().map(|it| (it.station, it.sign));
         let answered = self.answers.iter().map(|(&station, &sign)| (station, sign));
         AcceptorList::of_root(context, answered.chain(further), is_weak, |acceptors| {
-            let is_shared = !acceptors.iter().any(|it| self.other_snapshots.contains(it));
             Holdings {
-                snapshot: context.carryover.snapshot * u64::from(is_shared),
+                snapshot: self.oldest_snapshot(context, acceptors),
                 announcement,
             }
         })
+    }
+
+    /// The key of the oldest that a likely proposer among the `acceptors` holds. Holders of a newer one send that.
+    fn oldest_snapshot(&self, context: &Context, acceptors: &[Sign]) -> u64 {
+        let own = Held {
+            is_senior: context.carryover.is_senior,
+            age: snapshot_age(context),
+        };
+        let others = acceptors.iter().filter_map(|it| self.snapshots.get(it));
+        match others.copied().fold(own, Held::max).age {
+            age if age == own.age => context.carryover.snapshot,
+            RollAnswer::OLD => 0,
+            age => last_run_s_key(context).saturating_sub(age.into()),
+        }
     }
 
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
@@ -195,6 +215,15 @@ impl Roll {
             scheduler.hear_added(from, raise.added.into_iter());
         }
     }
+}
+
+fn last_run_s_key(context: &Context) -> u64 {
+    1 << u32::BITS | context.run
+}
+
+fn snapshot_age(context: &Context) -> u8 {
+    let age = last_run_s_key(context).saturating_sub(context.carryover.snapshot);
+    age.min(RollAnswer::OLD.into()) as u8
 }
 
 /// For a station that was heard in these `passes` of a roll call: 1 for several, -1 for one, 0 for none.

@@ -33,7 +33,7 @@ impl Route<'_> {
             } else if stage == Stage::Pool {
                 timetable.load().rovers
             } else {
-                timetable.rows_due(stage, offset, share)
+                timetable.rows_due(offset, share)
             },
             is_central: self.distance <= self.reach(),
         }

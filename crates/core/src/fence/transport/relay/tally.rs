@@ -1,96 +1,86 @@
-//! The votes at one relay, from the poll to the decision.
+//! How the fixed stations' entries, or their votes, travel to the root.
+//!
+//! A station first speaks in a slot of its own, and waves then take the bitmaps inward. Stations that make
+//! the same statement share one, and each turn goes to the bitmap with the most news. No rover has any part in it.
 
-use super::super::gather::Gather;
+use alloc::collections::BTreeMap;
+
 use super::context::Context;
 use super::route::Route;
-use crate::fence::frames::{Count, Decision};
+use crate::fence::Index;
+use crate::fence::frames::{Bitmap, Format, Signers, on_page};
 
-/// The invariant: it tells of a decision only if it knows of one.
-#[derive(Clone)]
+/// The invariant: only a station itself sets its bit. Others pass that on in frames with the same seal.
+#[derive(Clone, Default)]
 pub(super) struct Tally {
-    votes: Gather,
-    /// The least distance from which it has heard a frame of the count, with votes or without.
-    foremost: u16,
-    knows: Knowledge,
+    /// By statement and page.
+    pages: BTreeMap<(u64, usize), Page>,
+    own: Option<(u64, usize)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Knowledge {
-    Undecided,
-    /// It has counted a quorum, but word of that must start elsewhere.
-    Decided,
-    Telling,
+#[derive(Clone, Copy, Default)]
+struct Page {
+    held: Bitmap,
+    /// Those that have been sent from as near the root as this relay.
+    passed: Bitmap,
 }
 
 impl Tally {
-    pub fn new(context: &Context) -> Tally {
-        Tally {
-            votes: Gather::of_votes(context.format()),
-            foremost: u16::MAX,
-            knows: Knowledge::Undecided,
-        }
+    /// Makes the relay's own statement, unless it has made one.
+    pub fn sign(&mut self, context: &Context, statement: u64) {
+        let (station, len) = (usize::from(context.station), context.format().page_len());
+        let key = *self.own.get_or_insert((statement, station / len));
+        self.pages.entry(key).or_default().held[station % len / 64] |= 1 << (station % len % 64);
     }
 
-    pub fn votes(&self) -> &Gather {
-        &self.votes
+    /// Each station with its statement. A station with a clone may have two.
+    pub fn signers(&self, format: &Format) -> impl Iterator<Item = (Index, u64)> {
+        self.pages.iter().flat_map(|(&(statement, page), it)| {
+            on_page(format, page, it.held).map(move |station| (station, statement))
+        })
     }
 
-    pub fn knows(&self) -> Knowledge {
-        self.knows
-    }
-
-    /// Takes one from the relay's own cell, or that of the rover that is parked as this station.
-    pub fn add_vote(&mut self, rover: u16) {
-        self.votes.add(rover, &[]);
-    }
-
-    /// Begins the count's second play.
-    pub fn recall(&mut self, route: Route) {
-        self.votes.recall(route.distance);
-    }
-
-    pub fn count(&self, route: Route, offset: usize) -> Count {
-        Count {
-            distance: route.front(offset),
-            votes: self.votes.list(route.turn(offset), route.row_room()),
-        }
+    pub fn frame<const BITS: u32>(&self, route: Route, offset: usize) -> Option<Signers<BITS>> {
+        let (statement, page) = self.due(route, offset)?;
+        Some(Signers {
+            distance: route.distance,
+            statement,
+            page,
+            stations: self.pages[&(statement, page)].held,
+        })
     }
 
     pub fn note_sent(&mut self, route: Route, offset: usize) {
-        self.votes.note_sent(route.turn(offset), route.row_room());
-    }
-
-    pub fn hear_count(&mut self, count: Count) {
-        self.foremost = self.foremost.min(count.distance);
-        self.votes.hear(count.distance, &count.votes);
-    }
-
-    /// Ends the count.
-    pub fn conclude(&mut self, route: Route, is_quorum: bool) {
-        assert!(
-            self.knows == Knowledge::Undecided,
-            "no word of a quorum comes before this"
-        );
-        if is_quorum {
-            self.knows = match self.is_where_votes_end(route) {
-                true => Knowledge::Telling,
-                false => Knowledge::Decided,
-            };
+        if let Some(key) = self.due(route, offset) {
+            self.pages.entry(key).and_modify(|it| it.passed = it.held);
         }
     }
 
-    pub fn decision(&self) -> Option<Decision> {
-        (self.knows == Knowledge::Telling).then_some(Decision)
+    pub fn hear<const BITS: u32>(&mut self, route: Route, frame: Signers<BITS>) {
+        let page = self.pages.entry((frame.statement, frame.page)).or_default();
+        let passed = u64::from(frame.distance <= route.distance);
+        for (word, stations) in frame.stations.into_iter().enumerate() {
+            page.held[word] |= stations;
+            page.passed[word] |= stations * passed;
+        }
     }
 
-    pub fn hear_decision(&mut self, _: Decision) {
-        self.knows = Knowledge::Telling;
-    }
-
-    /// Whether it stands near the root, or at a break on the way there. Word of a quorum starts only from
-    /// such places. Any relay's keys open it, so a start where the quorum formed would show the fleet's middle.
-    pub fn is_where_votes_end(&self, route: Route) -> bool {
-        let reach = route.reach();
-        route.distance <= reach || route.distance.saturating_sub(self.foremost) < reach / 4
+    /// With no news it repeats one, since frames are lost.
+    fn due(&self, route: Route, offset: usize) -> Option<(u64, usize)> {
+        let is_own_slot = offset < route.context.layout.shape().heartbeat_slots;
+        let news = |it: &Page| -> u32 {
+            let words = it.held.iter().zip(it.passed);
+            words
+                .map(|(held, passed)| (held & !passed).count_ones())
+                .sum()
+        };
+        let best = || {
+            let (most, key) = self.pages.iter().map(|(&key, it)| (news(it), key)).max()?;
+            let any = route.draw(offset) as usize % self.pages.len();
+            (most > 0)
+                .then_some(key)
+                .or(self.pages.keys().nth(any).copied())
+        };
+        self.own.filter(|_| is_own_slot).or_else(best)
     }
 }
