@@ -46,7 +46,7 @@ pub use report::{
 };
 pub use status::{
     Battery, FenceReport, FieldValue, LOW_BATTERY, NextEpoch, NextRun, RadioState, RosterEntry,
-    RunProgress, StationClock, Status,
+    RunProgress, StationClock, Status, Voting,
 };
 pub use submission::Submission;
 pub use total::Total;

@@ -42,6 +42,12 @@ pub struct Status {
     pub rovers: usize,
     /// The votes that decide a run.
     pub quorum: usize,
+    /// The stations that cast them: the fence's, or else the rovers.
+    #[serde(default)]
+    pub voters: usize,
+    /// A fixed station's own part in that.
+    #[serde(default)]
+    pub voting: Option<Voting>,
     /// Every run's deadline.
     pub slots_per_run: Slot,
     /// Whether the radio is on the air.
@@ -83,6 +89,20 @@ pub struct Status {
     pub progress: RunProgress,
     /// What the operator should act on.
     pub alarms: Vec<String>,
+}
+
+/// How a fixed station stands as a voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Voting {
+    /// It counts toward a quorum.
+    Votes,
+    /// It has lost what it saved, or runs from a copy, and has saved no proposal since.
+    Behind,
+    /// Its store or `identity/own-entry` takes no write.
+    CannotSave,
+    /// Its epoch gives it no vote.
+    NoVote,
 }
 
 /// A run that has not started.

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use quiet_mesh_client::{
-    Battery, FenceReport, NextEpoch, NextRun, RadioState, StationClock, Status,
+    Battery, FenceReport, NextEpoch, NextRun, RadioState, StationClock, Status, Voting,
 };
 use quiet_mesh_core::Role;
 
@@ -61,8 +61,22 @@ fn lines(
         algorithm,
         rovers,
         quorum,
+        voters,
         ..
     } = status;
+    let voting = match status.voting {
+        Some(Voting::Votes) => ", which votes",
+        Some(Voting::Behind) => ", behind: it votes once it has caught up",
+        Some(Voting::CannotSave) => ", which cannot save its votes",
+        Some(Voting::NoVote) => ", with no vote",
+        None => "",
+    };
+    let is_fenced = status.voting.is_some() || fence.is_some() || ![0, *rovers].contains(voters);
+    let of_fence = if is_fenced && *voters > 0 {
+        format!(" of {voters} fixed stations")
+    } else {
+        String::new()
+    };
     let next = status.next_epoch.as_ref().map(next_epoch);
     let radio = match status.radio {
         RadioState::Attached => "attached",
@@ -72,11 +86,11 @@ fn lines(
     let mut lines = vec![
         (
             "station",
-            format!("{station}{}, {standing}", name.unwrap_or_default()),
+            format!("{station}{}, {standing}{voting}", name.unwrap_or_default()),
         ),
         (
             "fleet",
-            format!("{algorithm} on {rovers} rovers, with a quorum of {quorum}"),
+            format!("{algorithm} on {rovers} rovers, with a quorum of {quorum}{of_fence}"),
         ),
         ("epoch", format!("{epoch}{}", next.unwrap_or_default())),
         ("version", version(status).to_owned()),

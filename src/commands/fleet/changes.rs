@@ -58,6 +58,11 @@ impl EpochDifference {
         (difference.settings).extend((!moved.is_empty()).then(|| {
             format!("relays {moved:?} have other places, and each must stand at its new one")
         }));
+        let (non_voters, link) = (next.non_voters(), next.link());
+        (difference.settings).extend((non_voters != last.non_voters()).then(|| {
+            let (voters, quorum) = (link.voters().count(), link.electorate().quorum);
+            format!("{voters} fixed stations vote, with a quorum of {quorum}, and these do not: {non_voters:?}")
+        }));
         let [was_s, is_s] = [last, next].map(|it| it.period_s() * u64::from(it.rest.max(1)));
         (difference.settings)
             .extend((was_s != is_s).then(|| {

@@ -59,6 +59,14 @@ impl Edit {
                 let ids = ids.iter().map(|it| last.find(it));
                 edit.changes.retire = ids.collect::<Result<_>>()?;
             }
+            Change::Voters { ids, .. } => {
+                ensure!(
+                    last.fence.is_some(),
+                    "this fleet has no fence, so all its rovers vote"
+                );
+                let ids = ids.iter().map(|it| last.find(it));
+                edit.changes.voters = Some(ids.collect::<Result<_>>()?);
+            }
             Change::Rename { id, name, .. } => edit.rename(last.find(id)?, name)?,
             Change::Stolen { id, .. } | Change::Replace { id, .. } => {
                 let id = last.find(id)?;

@@ -58,6 +58,21 @@ pub enum Change {
         #[command(flatten)]
         fleet: Target,
     },
+    /// Choose which fixed stations vote. The choice is public, so it must not follow the rovers
+    Voters {
+        #[command(flatten)]
+        fleet: Target,
+        /// Ids or names
+        #[arg(
+            required_unless_present = "all",
+            value_name = "ID",
+            value_delimiter = ','
+        )]
+        ids: Vec<String>,
+        /// Give every fixed station the vote, as at first
+        #[arg(long, conflicts_with = "ids")]
+        all: bool,
+    },
     /// Change the ground, and extend the fence over it
     Move {
         #[command(flatten)]
@@ -114,6 +129,7 @@ impl Change {
         | Change::Retire { fleet, .. }
         | Change::Rename { fleet, .. }
         | Change::Season { fleet }
+        | Change::Voters { fleet, .. }
         | Change::Move { fleet, .. }
         | Change::Apply { fleet, .. }) = self;
         fleet

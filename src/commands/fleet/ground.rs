@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quiet_mesh_client::Client;
-use quiet_mesh_core::{Role, ScheduleKind, StationId, quorum_of};
+use quiet_mesh_core::{Role, ScheduleKind, StationId};
 use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, counted_share, grown_in_use};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::Roster;
@@ -185,11 +185,6 @@ fn free_relays(
     // A parked rover could not drive over. One that is switched off may have been carried there.
     let mut stranded = scenario.free_rovers();
     stranded.retain(|id| old.station(*id).is_in_fence() && !absent.contains(id));
-    let rovers = scenario.rovers().len();
-    ensure!(
-        rovers - stranded.len() >= quorum_of(rovers),
-        "rovers {stranded:?} are parked on the old ground, and no run commits without them: switch them off, carry them to the new ground, and repeat this command --via a relay"
-    );
     let fetch = format!(
         "Rovers {stranded:?} are parked on the old ground. No run counts them until they are on the new one."
     );

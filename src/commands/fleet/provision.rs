@@ -205,6 +205,7 @@ impl Provision {
             reinstate: ids(&self.reinstate)?,
             replace: ids(&self.replace)?,
             rename: Vec::new(),
+            voters: None,
             change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
             without_old_quorum: self.without_old_quorum,
             new_season: self.new_season,

@@ -1,5 +1,7 @@
 //! How a `fleet` command tells that its change has been made already.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{NotOneStation, Role, StationId};
 use quiet_mesh_station::{Folder, OperatorFolder, OperatorFolders, Roster};
@@ -61,6 +63,7 @@ pub(super) fn asked(change: &Change, roster: &Roster) -> Result<Option<String>> 
         Change::Add { positions, .. } => with_content("add", positions),
         Change::Apply { new, .. } => with_content("apply", new),
         Change::Move { to, .. } => to.asked(),
+        Change::Voters { ids, .. } => Some(format!("voters {}", ids.join(","))),
         Change::Replace { id, .. } => Some(format!("replace {}", roster.find(id)?)),
         Change::Stolen { id, .. } => Some(format!("stolen {}", roster.find(id)?)),
         Change::Rename { id, name, .. } => Some(format!("rename {} {name}", roster.find(id)?)),
@@ -108,6 +111,14 @@ pub(super) fn is_done(
         }
         (Change::Retire { ids, .. }, _) => ids.iter().all(is_retired),
         (Change::Rename { id, name, .. }, _) => last.name(last.find(id)?) == Some(name),
+        (Change::Voters { ids, .. }, _) if last.fence.is_some() && !ids.is_empty() => {
+            let chosen = ids.iter().map(|it| last.find(it));
+            chosen
+                .collect::<Result<BTreeSet<_>>>()?
+                .into_iter()
+                .eq(last.link().voters())
+        }
+        (Change::Voters { .. }, _) => last.fence.is_some() && last.non_voters().is_empty(),
         (Change::Status { .. }, _) | (_, None) => false,
         (Change::Season { .. }, Some(made)) => {
             is_untold(made.path()) && made.roster.season == last.season

@@ -12,6 +12,18 @@ impl Node {
         (self.fleet.index_of(self.id)).map(|_| self.account.voter.disk(self.fleet.link(), next_run))
     }
 
+    /// Whether a fixed station is among its epoch's voters, or among earlier ones that still have the vote.
+    pub fn has_vote(&self) -> bool {
+        let (link, last) = (self.fleet.link(), self.last_commit());
+        let earlier = last
+            .map(|it| it.voters)
+            .filter(|it| it.is_fixed && it.epoch <= link.number);
+        earlier
+            .into_iter()
+            .chain([link.electorate()])
+            .any(|it| link.is_among(it, self.id))
+    }
+
     /// Says that a store which had no [`first_replica`](crate::first_replica) at this start has lost none.
     pub fn vouch_for_no_vote(&mut self) {
         self.account.voter.note_blank(&mut self.account.saver);

@@ -30,3 +30,4 @@ mod snapshot;
 mod tap;
 mod terrain;
 mod theft;
+mod voters;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use quiet_mesh_client::Voting;
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
@@ -26,6 +27,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         slow_disk(&state),
         dropped_inputs(&state),
         lone_relay(&state),
+        lost_vote(&state),
         lone_epoch(&state),
         state.node.has_moved().then(|| {
             "the relay's fix or its paths show that it has moved, so no listener counts on it: put it \
@@ -82,6 +84,17 @@ fn dropped_inputs(state: &State) -> Option<String> {
     })
 }
 
+fn lost_vote(state: &State) -> Option<String> {
+    let why = match super::status::voting(state)? {
+        Voting::Behind => {
+            "it has lost what it saved, or runs from a copy, and will catch up with the next proposal"
+        }
+        Voting::CannotSave => "it cannot save in both files",
+        Voting::Votes | Voting::NoVote => return None,
+    };
+    Some(format!("the station counts toward no quorum: {why}"))
+}
+
 fn lone_relay(state: &State) -> Option<String> {
     let stall = state.node.status().last_run?.stall?;
     (stall == Stall::NoRollCall && state.identity.role() == Role::Relay).then(|| {
@@ -115,10 +128,17 @@ fn awaited_rovers(state: &State) -> Option<String> {
     let report = state.node.status().last_run?;
     let heard = report.relays_heard.or(report.rovers_heard)?;
     let missing = (state.identity.fleet.link().voters().count()).saturating_sub(heard);
-    let voters = report.relays_heard.map_or("rovers", |_| "relays");
+    if report.stall == Some(Stall::TooFewDisks) && report.relays_heard.is_some() {
+        return Some(format!(
+            "too many relays have lost what they saved or run from copies, and {missing} are not heard, among them {:?}. \
+             Runs wait for those, for a rover that heard the last run, or for every rover. `fleet force` goes on without \
+             them, and gives up any run that they alone hold",
+            report.awaited
+        ));
+    }
     (report.stall == Some(Stall::TooFewDisks)).then(|| {
         format!(
-            "too many {voters} have lost their stores or run from copies, so runs wait for the {missing} that are not \
+            "too many rovers have lost their stores or run from copies, so runs wait for the {missing} that are not \
              heard, among them {:?}: bring those back, or retire them in a new epoch and give up \
              any run that they alone hold",
             report.awaited

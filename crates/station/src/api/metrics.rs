@@ -1,5 +1,5 @@
 use prometheus::{Gauge, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
-use quiet_mesh_client::{RadioState, Status};
+use quiet_mesh_client::{RadioState, Status, Voting};
 
 use super::journal::Journal;
 use crate::daemon::State;
@@ -16,6 +16,8 @@ pub(super) fn render(status: &Status, journal: &Journal, state: &State) -> Strin
         ("radio_attached", "Whether the radio is on the air", attached.into()),
         ("in_step", "Whether the station follows the clock", status.clock.is_some().into()),
         ("recovering", "Whether no run has granted the claim of this start yet", status.recovering.into()),
+        ("voting", "Whether a fixed station counts toward a quorum", (status.voting == Some(Voting::Votes)).into()),
+        ("behind", "Whether a fixed station has yet to catch up before it votes", (status.voting == Some(Voting::Behind)).into()),
         ("disk_failing", "Whether the last write failed", status.disk_failing.into()),
         ("alarms", "How many alarms the status shows", status.alarms.len() as i64),
         ("relays_down", "The relays that the last word of the fence left out", state.fence.as_ref().map_or(0, |it| it.unheard.len() as i64)),

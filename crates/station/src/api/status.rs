@@ -2,13 +2,14 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use quiet_mesh_client::{
-    FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, Status, VERSION,
+    FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress, Status, VERSION, Voting,
 };
+use quiet_mesh_core::chain::Disk;
 use quiet_mesh_core::{FieldKind, Run};
 use quiet_mesh_radio::LinkState;
 
 use crate::Folder;
-use crate::daemon::State;
+use crate::daemon::{DiskTask, State};
 use crate::fleet::Identity;
 
 /// The station's status, less its battery and alarms.
@@ -36,6 +37,8 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         algorithm: fleet.algorithm().name(),
         rovers: fleet.rovers(),
         quorum: fleet.quorum(),
+        voters: fleet.link().voters().count(),
+        voting: voting(state),
         slots_per_run: fleet.timing().slots_per_run,
         radio: match state.link {
             LinkState::Attached => RadioState::Attached,
@@ -68,6 +71,17 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         },
         alarms: Vec::new(),
     }
+}
+
+pub(super) fn voting(state: &State) -> Option<Voting> {
+    Some(match state.node.voters_disk()? {
+        _ if !state.node.has_vote() => Voting::NoVote,
+        _ if state.faults.of(DiskTask::Save).is_some() || state.lacks_second_copy => {
+            Voting::CannotSave
+        }
+        Disk::Sound => Voting::Votes,
+        Disk::Behind(_) | Disk::Copied => Voting::Behind,
+    })
 }
 
 fn next_epoch(state: &State, next: &Identity) -> NextEpoch {

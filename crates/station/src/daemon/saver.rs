@@ -90,11 +90,13 @@ pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Bindin
                 Some(error.to_string())
             }
         };
-        if shared.store.log_error().is_some() {
+        let lacks_second_copy = shared.store.log_error().is_some();
+        if lacks_second_copy {
             prepared.miss_second_copy();
         }
         let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
         shared.update(|state| {
+            state.lacks_second_copy = lacks_second_copy;
             let salt = state.node.salt();
             state.node.saved(prepared, is_saved);
             if state.node.salt() != salt {

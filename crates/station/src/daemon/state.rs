@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub saves: Saves,
     /// Whether this start found no store, though it was not the first.
     pub has_lost_store: bool,
+    /// Whether the last write is missing beside the identity.
+    pub lacks_second_copy: bool,
     pub faults: Faults,
     pub counts: Counts,
     chores: Chores,
@@ -193,6 +195,7 @@ impl State {
             fence: None,
             saves: Saves::default(),
             has_lost_store: false,
+            lacks_second_copy: false,
             faults: Faults::default(),
             counts: Counts::default(),
             chores: Chores::default(),
@@ -467,6 +470,7 @@ impl State {
             link: _,
             clock_waits: _,
             has_lost_store: _,
+            lacks_second_copy: _,
             faults: _,
             counts: _,
             notifications: _,

@@ -95,7 +95,7 @@ impl Roster {
             kept_fields: self.kept_fields.clone(),
             has_unknown_past: self.has_unknown_past,
             stations: rows.map(|row| (row[0].clone(), row.len())).collect(),
-            fixed: self.fixed_voters(),
+            fixed: self.fixed_memberships(),
         }
     }
 

@@ -25,6 +25,7 @@ mod succession;
 mod timeliness;
 mod turn;
 pub(crate) mod unsaved;
+mod voters;
 
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
 pub use erasure::{RadioClock, Recovery};

@@ -74,7 +74,7 @@ pub struct Roster {
     /// The epoch in which each station's hardware joined, unless that was the first.
     #[serde(default)]
     pub joined: BTreeMap<StationId, u32>,
-    /// The epochs for which a rover was shut out, if an earlier release let it in again.
+    /// The epochs in which a fixed station had no vote, or an earlier release shut a rover out and let it in again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) gaps: BTreeMap<StationId, Gap>,
     /// The oldest voters that can still have the vote.
@@ -244,11 +244,6 @@ impl Roster {
             since: self.joined_in(id),
             gap: self.gaps.get(&id).copied().unwrap_or_default(),
         }
-    }
-
-    pub(super) fn fixed_voters(&self) -> Vec<(StationId, Membership)> {
-        let stations = self.fence.iter().flat_map(|it| &it.stations);
-        stations.map(|it| (it.id, self.membership(it.id))).collect()
     }
 
     /// The number and time of its first run.

@@ -31,6 +31,8 @@ pub struct RosterChanges {
     pub have_all_followed: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
+    /// The fixed stations that are to vote, or all if it is empty.
+    pub voters: Option<Vec<StationId>>,
     /// Whether tallies and state start again.
     pub new_season: bool,
     /// Whether the epoch's runs may overlap the last one's, where the period leaves no room. A
@@ -99,6 +101,7 @@ impl Roster {
             false => last.season,
         };
         self.note_hardware(last, changes);
+        self.choose_voters(last, changes.voters.as_deref())?;
         self.note_new_names(last, changes, given);
         self.keep_period(last)?;
         match changes.without_old_quorum {
