@@ -252,6 +252,19 @@ class Forger:
                     "progress",
                     self.changing(reports.__contains__, status="aborted"),
                 )
+        for it in self.one("report", lambda it: it["status"] == "committed"):
+            heard = self.replacing(it, abort={"heard": [it["station"]]})
+            yield "a commit with a list of who was heard", "heard", heard
+        for it in self.one("report", lambda it: it["status"] == "aborted"):
+            off = it | {
+                "type": "fault",
+                "target": "station",
+                "kind": "kill",
+                "station": 99,
+                "at": 0,
+            }
+            heard = self.adding(off | {"machine": "99@0"}, it | {"abort": {"heard": [99]}})
+            yield "a dead rover that is heard", "heard", heard
         last = max(record.commits)
         yield (
             "commits that are undone",

@@ -82,6 +82,10 @@ def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
 def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     """The closed list of promise 3. Each of its cases needs a lost log, or other hardware."""
     station, since, until = request["station"], request["at"], answer["at"]
+    if answer["way"] == "mqtt":
+        # A gateway that has just lost its state has only dates from before that.
+        faults = record.faults_of("gateway", station, since, since)
+        since = min([since, *(it["at"] for it in faults if it["kind"] in STORE_LOSSES)])
     if len(gaps := record.gaps(station, since, until)) != 1:
         return bool(gaps)
     heard = last_heard(record, request, answer, gaps[0])

@@ -53,6 +53,22 @@ impl<D: Drive> World<D> {
         }
     }
 
+    /// A part with no quorum may say who was heard there. That is true, and never comes with a commit.
+    pub(super) fn watch_heard(&mut self, rover: StationId, run: Run) {
+        let report = self.sim.node(rover).and_then(|it| it.status().last_run);
+        let Some(report) = report.filter(|it| it.run == run && !it.heard.is_empty()) else {
+            return;
+        };
+        self.witness.count("lists of who was heard", true);
+        let was_up = |&id: &StationId| {
+            self.rovers.contains(&id) && self.dossiers[usize::from(id)].up_in == Some(run)
+        };
+        if !report.heard.iter().all(was_up) || report.stall.is_none() {
+            self.witness
+                .flaw(rover, "told a false list of who was heard");
+        }
+    }
+
     /// With no fence, added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
     fn has_a_quorum_voted(&self) -> bool {
         if self.does_fence_vote() {

@@ -47,6 +47,8 @@ struct Dossier<Image> {
     was_torn: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
+    /// The latest in which it was up at all.
+    up_in: Option<Run>,
     /// The run of its latest wipe or rollback, and of its latest rollback.
     lost_disk_in: Option<i64>,
     put_back_in: Option<i64>,
@@ -210,6 +212,7 @@ impl<D: Drive> World<D> {
         let (run, slot) = self.sim.next_block();
         self.show_clock_to_the_away(Time::At { run, slot });
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
+            dossier.up_in = (dossier.up_in).max((self.sim.power(id) == Power::Up).then_some(run));
             if self.sim.power(id) != Power::Up || dossier.has_bad_disk {
                 dossier.troubled_in = Some(run);
             }
@@ -224,6 +227,9 @@ impl<D: Drive> World<D> {
         let is_over = self.sim.is_between_runs();
         for station in self.rovers.clone() {
             let told = self.ask(station, run);
+            if is_over {
+                self.watch_heard(station, run);
+            }
             if is_over && !told && self.dossiers[usize::from(station)].troubled_in < Some(run) {
                 (self.witness).flaw(station, "had no outcome at the deadline");
             }
