@@ -7,8 +7,8 @@ use quiet_mesh_core::chain::Epoch;
 use quiet_mesh_core::change::{Pending, Standing, Successor};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, Terrain,
-    serial_of,
+    Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, TableHistory,
+    Terrain, serial_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,8 +42,9 @@ pub(crate) struct Papers {
     charter: Charter,
     terrain: Option<Terrain>,
     pub announcement: Vec<u8>,
-    /// Earlier releases end before it.
+    /// Earlier releases end before these.
     rest: u8,
+    table_history: TableHistory,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -51,6 +52,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
     let store = FlashStore::new(flash, 0);
     store.format()?;
     let papers = Papers {
+        table_history: outfit.table_history,
         charter: outfit.charter,
         terrain: Some(outfit.terrain),
         announcement: outfit.announcement,
@@ -95,6 +97,7 @@ impl Papers {
         let algorithm = catalog.resolve_keeping(&it.algorithms, &it.plain_fields, &it.kept_fields);
         let fleet = it
             .fleet(algorithm?, Some(layout.into()))?
+            .with_table_history(self.table_history)
             .resting(self.rest);
         let roams = fleet.is_rover(id) && fleet.index_of(id).is_none();
         Ok(roams.then_some(fleet).ok_or(ONLY)?)
@@ -105,8 +108,8 @@ impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
         let mut bytes = bytes.ok_or("an epoch is lost")?;
-        bytes.reserve_exact(1);
-        bytes.push(0);
+        bytes.reserve_exact(5);
+        bytes.extend([0; 5]);
         Ok(postcard::from_bytes(&bytes)?)
     }
 }
@@ -154,6 +157,7 @@ impl Identity {
             terrain: self.held.iter().find_map(patched),
             announcement,
             rest: trailer.rest,
+            table_history: trailer.table_history,
         };
         // A rival's papers may be in the place of the new ones.
         if self.held.len() > 1 {

@@ -17,7 +17,7 @@ const DEFAULT_GRACE: u16 = 6;
 /// and gives it up by setting another, or 0. The lowest id gets a free site.
 pub(super) struct Sites {
     name: String,
-    /// The committed runs in a row that a rover may miss and keep its site.
+    /// The runs with members that a rover may miss in a row and keep its site.
     grace: u16,
 }
 
@@ -57,7 +57,7 @@ impl Stateful for Sites {
             match members.binary_search_by_key(holder, |member| member.station) {
                 Ok(index) if members[index].input[0] != site => return false,
                 Ok(_) => *missed = 0,
-                Err(_) => *missed += 1,
+                Err(_) => *missed += u32::from(!members.is_empty()),
             }
             *missed <= self.grace.into()
         });

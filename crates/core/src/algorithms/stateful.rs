@@ -27,6 +27,7 @@ pub trait Stateful: Send + Sync {
 
     /// As [`Algorithm::evaluate`], given the `state` left by the run that this one follows. What
     /// it leaves there counts only if a later run follows this one, as it does if this one commits.
+    /// It never counts if there are no `members`.
     fn step(&self, members: &[Member<'_>], state: &mut Self::State) -> Value;
 
     /// The most bytes that postcard makes of the state, up to [`MAX_STATE_LEN`]. Every run has room

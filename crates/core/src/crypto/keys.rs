@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::stack::{erasing_stack, without_traces};
-use crate::{Fleet, Ratchet, Run, Square, StationId};
+use crate::{Fleet, Ratchet, Run, Square, StationId, TableHistory};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
 /// jumps further is wrong, and following it would take the station off the air for good.
 pub const MAX_RUN_JUMP: Run = 1_000_000;
+
+const FIRST_ROWS: &[u8] = b"the first row key";
 
 const MOST_MESSAGE_LEN: usize = 256;
 
@@ -153,7 +155,7 @@ impl From<StoredKeys> for Keys {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Lasting {
     None,
-    /// The epoch's row key, and the key from which every square's follows.
+    /// The row key, and the key from which every square's follows.
     Rover {
         rows: Box<Key>,
         map: Box<Key>,
@@ -209,6 +211,14 @@ impl Keys {
     pub fn under(mut self, operator: &[u8; 32]) -> Self {
         if let Lasting::Rover { map, .. } = &mut self.lasting {
             *map = map_key(operator);
+        }
+        self
+    }
+
+    /// The same with the row key that this `history` has under the `operator`'s secret.
+    pub fn with_row_key(mut self, operator: &[u8; 32], history: &TableHistory) -> Self {
+        if let (Lasting::Rover { rows, .. }, Some((_, salt))) = (&mut self.lasting, history.start) {
+            **rows = operators_row_key(operator, Some(salt));
         }
         self
     }
@@ -386,9 +396,11 @@ impl Keys {
         }
     }
 
-    pub(super) fn row_key(&self) -> Option<&Key> {
+    /// An epoch with no history takes one that its operator can work out, and so pass on to the next.
+    pub(super) fn row_key(&self, has_history: bool) -> Option<Key> {
         match &self.lasting {
-            Lasting::Rover { rows, .. } => Some(rows),
+            Lasting::Rover { rows, .. } if has_history => Some(Key::clone(rows)),
+            Lasting::Rover { map, .. } => Some(map.derive(FIRST_ROWS)),
             _ => None,
         }
     }
@@ -427,6 +439,14 @@ fn map_key(operator_secret: &[u8; 32]) -> Box<Key> {
         "quiet-mesh map key",
         operator_secret,
     )))
+}
+
+/// That of an epoch whose [`TableHistory`] has this `salt`.
+pub(super) fn operators_row_key(operator_secret: &[u8; 32], salt: Option<[u8; 8]>) -> Key {
+    match salt {
+        Some(salt) => Key(blake3::derive_key("quiet-mesh row keys", operator_secret)).derive(&salt),
+        None => map_key(operator_secret).derive(FIRST_ROWS),
+    }
 }
 
 /// The stand-in's fleet secret. Anyone who knows the seed knows the keys.

@@ -1,4 +1,7 @@
 //! The key that rovers have and relays lack.
+//!
+//! A change that shuts a rover out renews it, and its [`TableHistory`] has the old key under the new one. So a
+//! rover opens every earlier row, however many changes it has missed, and a thief no later one.
 
 use alloc::vec::Vec;
 
@@ -6,45 +9,122 @@ use aes::Aes128Enc;
 use fpe::ff1::FF1;
 
 use super::erased::Erased;
-use super::keys::Key;
+use super::keys::{Key, operators_row_key};
 use super::numerals::Numerals;
 use super::seal::Cipher;
 use super::stack::erasing_stack;
-use crate::{Fleet, Keys, StationId, TAG_LEN};
+use crate::chain::Epoch;
+use crate::fleet::hash;
+use crate::fleet::table_history::ranges;
+use crate::{Fleet, Keys, StationId, TAG_LEN, TableHistory};
 
-/// It lasts for an epoch, as an absent rover's row may.
 pub(crate) struct RowKey {
+    seed: Key,
     /// FF1 of NIST SP 800-38G adds no bit to a row. A pad would not either, but a copy of a rover would use
     /// it twice.
     blocks: Erased<FF1<Aes128Enc>>,
     messages: Cipher,
-    lots: Key,
-    id: [u8; 16],
+}
+
+/// A link has 16 bytes, so a row key has no more. This is `bytes` XOR those of a `pad`.
+fn seed(bytes: &[u8; 16], pad: &[u8; 16]) -> Key {
+    Key(core::array::from_fn(|at| match at {
+        ..16 => bytes[at] ^ pad[at],
+        _ => 0,
+    }))
+}
+
+impl TableHistory {
+    /// That of `child`, given the secrets of the two epochs' `operators`.
+    pub fn after(parent: &Fleet, child: &Fleet, operators: [&[u8; 32]; 2]) -> TableHistory {
+        let (mut history, both) = (TableHistory::default(), [parent, child]);
+        history.keep_layout(parent.epoch(), both.map(|it| (it.class(), it.algorithm())));
+        history.follow(
+            parent.table_history(),
+            both.map(Fleet::link),
+            (Some(operators[0]), operators[1]),
+        );
+        history
+    }
+
+    /// Makes it that of `child`, whose `parent` has the `last`. Call [`Self::keep_layout`] first, and give the
+    /// rovers their keys [`with_row_key`](Keys::with_row_key). An epoch by hand has a `new` operator's secret.
+    /// Without the `old` one the history starts again, and the relays need a rover's snapshot.
+    pub fn follow(
+        &mut self,
+        last: &TableHistory,
+        [parent, child]: [&Epoch; 2],
+        (old, new): (Option<&[u8; 32]>, &[u8; 32]),
+    ) {
+        let mut layouts = core::mem::take(self).layouts;
+        // Rivals that shut out different rovers must not share a key.
+        let mut salt = hash(child).as_chunks().0[0];
+        let Some(old) = old.filter(|_| !parent.fixed.is_empty() && !child.fixed.is_empty()) else {
+            if !child.fixed.is_empty() {
+                (self.groups, self.start) = (self.groups(child), Some((child.number, salt)));
+            }
+            return;
+        };
+        (self.groups, self.links) = (last.groups(parent), last.links.clone());
+        let added = ranges(
+            child
+                .ids()
+                .filter(|&id| usize::from(id) >= parent.rovers.len()),
+        );
+        self.groups.extend((!added.is_empty()).then_some(added));
+        layouts.retain(|it| it.0 == parent.number);
+        self.layouts = [last.layouts.clone(), layouts].concat();
+        let mut rovers = parent.rovers.iter().zip(&child.rovers);
+        let is_kept = old == new && rovers.all(|(was, is)| was.is_none() || was == is);
+        match last.start.map(|it| it.1) {
+            Some(before) if is_kept => salt = before,
+            before => self.links.push(erasing_stack(|| {
+                let new = seed(operators_row_key(new, Some(salt)).short(), &[0; 16]);
+                let link = seed(
+                    operators_row_key(old, before).short(),
+                    new.derive(b"link").short(),
+                );
+                (parent.number, *link.short())
+            })),
+        }
+        self.start = Some((last.start.map_or(parent.number, |it| it.0), salt));
+    }
 }
 
 impl RowKey {
+    /// None at a relay.
     pub fn new(fleet: &Fleet, keys: &Keys) -> Option<RowKey> {
         erasing_stack(|| {
-            let key = keys.row_key()?.derive(fleet.binding());
-            Some(RowKey {
-                blocks: Erased::new(
-                    FF1::new(key.derive(b"blocks").short(), 2).expect("a valid radix"),
-                ),
-                messages: Cipher::new(&key.derive(b"messages")),
-                lots: key.derive(b"lots"),
-                id: *key.derive(b"id").short(),
-            })
+            let key = keys.row_key(fleet.table_history().start.is_some())?;
+            Some(RowKey::of(seed(key.short(), &[0; 16])))
         })
+    }
+
+    fn of(seed: Key) -> RowKey {
+        let blocks = FF1::new(seed.derive(b"blocks").short(), 2).expect("a valid radix");
+        RowKey {
+            blocks: Erased::new(blocks),
+            messages: Cipher::new(&seed.derive(b"messages")),
+            seed,
+        }
+    }
+
+    /// The one that the fleet had in `epoch`.
+    pub fn of_epoch(&self, fleet: &Fleet, epoch: u32) -> RowKey {
+        let links = fleet.table_history().links.iter().rev();
+        let earlier = |key: Key, it: &(u32, _)| seed(&it.1, key.derive(b"link").short());
+        let links = links.take_while(|it| it.0 >= epoch);
+        erasing_stack(|| RowKey::of(links.fold(self.seed.clone(), earlier)))
     }
 
     /// Tells it from any other, and gives nothing of it away.
     pub fn id(&self) -> [u8; 16] {
-        self.id
+        *self.seed.derive(b"id").short()
     }
 
     /// A secret random number for each rover.
     pub fn lot(&self, id: StationId) -> [u8; 16] {
-        *self.lots.derive(&id.to_le_bytes()).short()
+        *self.seed.derive(&id.to_le_bytes()).short()
     }
 
     /// Takes a `block` of three bytes or more.

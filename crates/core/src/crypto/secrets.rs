@@ -145,7 +145,7 @@ mod tests {
                 let own = keys.of_relay(squares);
                 let opened =
                     open(*leaf, &Vec::from_iter((!has_moved).then(|| own.clone()))).unwrap();
-                assert!(opened.row_key().is_none() && opened.squares().len() == squares.len());
+                assert!(opened.row_key(true).is_none() && opened.squares().len() == squares.len());
                 assert_eq!(opened.of_relay(squares), own);
             }
             let len = postcard::to_allocvec(&secrets).unwrap().len();

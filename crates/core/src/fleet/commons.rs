@@ -8,7 +8,7 @@ use core::any::{Any, TypeId};
 use super::Fleet;
 use crate::fence::Index;
 use crate::fence::timetable::Round;
-use crate::{Field, FieldKind, Slot};
+use crate::{Field, FieldKind, Role, Slot};
 
 /// A value that several stations may hold.
 pub type Shared = Arc<dyn Any + Send + Sync>;
@@ -54,12 +54,17 @@ impl Fleet {
         Arc::new(fleet)
     }
 
-    /// The fleet as a relay's snapshot has it. Its fields are the words of a sealed block, and it has no state.
+    /// The fleet as a relay's snapshot has it. Its fields are the words of a sealed block, it has no state, and
+    /// every alias is a rover.
     pub(crate) fn sealed(&self) -> Arc<Fleet> {
         self.shared(&[], || {
             let bits = 8 * self.class.sealed_lengths().values as u32;
             let word = |at| Field::new("sealed", FieldKind::Reading, u32::BITS.min(bits - at));
+            let mut roles = self.roles.clone();
+            self.aliased()
+                .for_each(|it| roles[usize::from(it)] = Role::Rover);
             Arc::new(Fleet {
+                roles,
                 fields: (0..bits).step_by(u32::BITS as usize).map(word).collect(),
                 needs: Default::default(),
                 commons: None,

@@ -10,6 +10,7 @@ pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
 mod powers;
+pub(crate) mod table_history;
 pub(crate) mod timing;
 
 use alloc::collections::BTreeSet;
@@ -41,6 +42,7 @@ pub struct Fleet {
     fields: Vec<Field>,
     needs: Needs,
     may_drop_fields: bool,
+    history: Arc<table_history::TableHistory>,
     /// At least 1.
     rest: u8,
     fence: Option<Arc<Layout>>,
@@ -175,6 +177,7 @@ impl Fleet {
             algorithm,
             fields,
             may_drop_fields: false,
+            history: Arc::default(),
             rest: 1,
             commons: None,
             powers: fence

@@ -9,7 +9,7 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
-use crate::{Charter, Keys, PathKeys, Secrets, StationId, Terrain, TerrainPatch};
+use crate::{Charter, Keys, PathKeys, Secrets, StationId, TableHistory, Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
 pub const ANNOUNCEMENT_LAYOUT: u8 = 7;
@@ -28,6 +28,8 @@ pub struct Trailer {
     pub ledger: Vec<u8>,
     /// Whether it shuts out hardware that was stolen.
     pub is_theft: bool,
+    /// What rovers need to open the rows that earlier epochs have sealed.
+    pub table_history: TableHistory,
 }
 
 /// An announced epoch's places and keys.
@@ -64,8 +66,9 @@ pub struct Outfit {
     pub recipient: Recipient,
     /// Empty if the epoch went by hand.
     pub announcement: Vec<u8>,
-    /// As in a [`Trailer`].
+    /// These are as in a [`Trailer`].
     pub rest: u8,
+    pub table_history: TableHistory,
 }
 
 impl Charter {

@@ -20,13 +20,13 @@ impl Snapshot {
         self.pack(fleet, &(), &[])
     }
 
+    #[cfg(test)]
     pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
         Snapshot::unpack(fleet, bytes).map(|(snapshot, (), _)| snapshot)
     }
 
-    /// Postcard has the head, the states, the dispatches, the adopted runs, the handovers, `more` and any strays. The rows'
-    /// columns and the `extra` ones follow as bits, with each run as its age.
-    fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
+    /// All but the rows, and then `more`, in postcard.
+    pub(super) fn pack_head(&self, fleet: &Fleet, more: &impl Serialize) -> Vec<u8> {
         let state = |name| self.states.get(name).map_or(&[][..], Vec::as_slice);
         let states = Vec::from_iter(fleet.needs().states.iter().map(state));
         let age = |it: &Page| count(self.run()) - it.run;
@@ -41,9 +41,13 @@ impl Snapshot {
             &self.handovers,
             more,
         );
-        let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
+        postcard::to_allocvec(&parts).expect("plain data")
+    }
+
+    /// Any strays follow that. The rows' columns and the `extra` ones then come as bits, with each run as its age.
+    fn pack(&self, fleet: &Fleet, more: &impl Serialize, extra: &[Vec<u32>]) -> Vec<u8> {
         let strays = self.rows.strays(fleet);
-        bytes = postcard::to_extend(&strays, bytes).expect("plain data");
+        let mut bytes = self.pack_head(fleet, &(more, &strays));
         let ids = Vec::from_iter(rovers(fleet).chain(strays));
         let (width, start) = (self.rows.0.columns(), bytes.len());
         let columns = (0..width).map(|column| {
@@ -62,10 +66,10 @@ impl Snapshot {
         bytes
     }
 
-    fn unpack<'a, T: DeserializeOwned>(
+    pub(super) fn unpack_head<'a, T: DeserializeOwned>(
         fleet: &Fleet,
         bytes: &'a [u8],
-    ) -> Option<(Self, T, BitReader<'a>)> {
+    ) -> Option<(Self, T, &'a [u8])> {
         let (parts, rest) = postcard::take_from_bytes(bytes).ok()?;
         let (head, states, dispatches, ages, handovers, more): (Head, Vec<Vec<u8>>, _, Ages, _, T) =
             parts;
@@ -75,26 +79,33 @@ impl Snapshot {
                 .map(|age| count(head.run()).checked_sub(age));
             runs.map(move |run| Some(Page { epoch, run: run? }))
         });
-        let (strays, rest) = postcard::take_from_bytes::<Vec<StationId>>(rest).ok()?;
-        let mut rows = strays.is_sorted().then(|| Rows::new(fleet, &strays))?;
-        let ids = Vec::from_iter(rovers(fleet).chain(strays));
-        let mut bits = BitReader::new(rest);
-        let all = Arc::make_mut(&mut rows.0);
-        for column in 0..all.columns() {
-            let numbers = column::read(&mut bits, ids.len()).ok()?;
-            for (&id, number) in ids.iter().zip(numbers) {
-                all.set(id.into(), column, head.aged(column, number));
-            }
-        }
-        let states = fleet.needs().states.iter().cloned().zip(states).collect();
         let snapshot = Snapshot {
             head,
-            rows,
-            states,
+            rows: Rows::default(),
+            states: fleet.needs().states.iter().cloned().zip(states).collect(),
             dispatches,
             handovers,
             adopted_runs: adopted_runs.collect::<Option<_>>()?,
         };
+        Some((snapshot, more, rest))
+    }
+
+    fn unpack<'a, T: DeserializeOwned>(
+        fleet: &Fleet,
+        bytes: &'a [u8],
+    ) -> Option<(Self, T, BitReader<'a>)> {
+        let (mut snapshot, (more, strays), rest) =
+            Snapshot::unpack_head::<(T, Vec<StationId>)>(fleet, bytes)?;
+        snapshot.rows = strays.is_sorted().then(|| Rows::new(fleet, &strays))?;
+        let ids = Vec::from_iter(rovers(fleet).chain(strays));
+        let mut bits = BitReader::new(rest);
+        let all = Arc::make_mut(&mut snapshot.rows.0);
+        for column in 0..all.columns() {
+            let numbers = column::read(&mut bits, ids.len()).ok()?;
+            for (&id, number) in ids.iter().zip(numbers) {
+                all.set(id.into(), column, snapshot.head.aged(column, number));
+            }
+        }
         Some((snapshot, more, bits))
     }
 }
@@ -124,18 +135,13 @@ impl Proposal {
 
     fn read(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
         let (snapshot, (follows, letters, notes), mut bits) = Snapshot::unpack(fleet, bytes)?;
-        let run = Some(snapshot.run()?);
-        let claimants = rovers(fleet).filter(|&id| snapshot.row(id).claimed == run);
+        snapshot.run()?;
         let down = (0..).zip(column::read(&mut bits, fleet.class().stations).ok()?);
+        let down = down.filter(|it| it.1 != 0).map(|it| it.0).collect();
         Some(Proposal {
-            claims: claimants
-                .map(|id| (id, snapshot.row(id).claim_salt))
-                .collect(),
-            relays_down: down.filter(|it| it.1 != 0).map(|it| it.0).collect(),
-            snapshot,
-            follows,
             letters,
             notes,
+            ..Proposal::of(snapshot, follows, down)
         })
     }
 

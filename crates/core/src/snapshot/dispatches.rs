@@ -1,11 +1,12 @@
 //! What the snapshot knows of the orders that runs have carried: who holds them, and which are withdrawn.
 
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
 use super::Snapshot;
-use super::entry::Standing;
+use super::entry::{Standing, bid_field};
 use super::orders::{Content, Letter, Note};
 use crate::{Fleet, LEARNABLE_RUNS, Run, StationId, quorum_of};
 
@@ -22,7 +23,10 @@ const HOLDERS_ROOM: usize = 256;
 /// has the last one's run.
 const FORGOTTEN: StationId = StationId::MAX;
 
-/// For so many runs after a rover was last heard, it is taken to be asleep or passing out of reach.
+/// The most stretches of runs with no members that it remembers. It forgets the shortest first.
+const MAX_IDLE: usize = 4;
+
+/// For so many runs with members after a rover was last heard, it is taken to be asleep or passing out of reach.
 pub(crate) const AWAITED_RUNS: Run = 32;
 
 /// An order that a run has carried or withdrawn.
@@ -49,6 +53,8 @@ pub(crate) enum Stage {
     Counting(Holders),
     /// No run carries it again.
     Withdrawn,
+    /// It stands for no order. Each is a run, and how many with no members followed that.
+    Idle(Vec<(Run, Run)>),
 }
 
 /// A bit for each station of the class, so that its length shows nothing of who holds an order.
@@ -62,6 +68,27 @@ impl Holders {
 
     fn len_in(fleet: &Fleet) -> usize {
         fleet.class().stations.div_ceil(8)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = StationId> {
+        (0..8 * self.0.len() as StationId).filter(|&id| self.contains(id))
+    }
+
+    pub fn add(&mut self, fleet: &Fleet, ids: impl Iterator<Item = StationId>) {
+        self.0.resize(Holders::len_in(fleet), 0);
+        for id in ids.filter(|&id| fleet.is_rover(id)) {
+            self.0[usize::from(id / 8)] |= 1 << (id % 8);
+        }
+    }
+
+    /// How many rovers are not among them, once a quorum are. That leaves out added rovers that have yet to come.
+    pub fn unconfirmed(&self, fleet: &Fleet, snapshot: &Snapshot) -> Option<u16> {
+        let has_come = |&id: &StationId| {
+            fleet.joined(id) == 0 || self.contains(id) || snapshot.last_heard(fleet, id).is_some()
+        };
+        let count = fleet.link().ids().filter(|&id| self.contains(id)).count();
+        let is_enough = count >= quorum_of(fleet.link().ids().filter(has_come).count());
+        is_enough.then_some((fleet.rovers() - count) as u16)
     }
 }
 
@@ -116,30 +143,15 @@ impl Dispatch {
     /// Adds `more` holders to an order for all. It has arrived once a quorum of the rovers hold it,
     /// however many runs it took them to say so.
     fn count(&mut self, fleet: &Fleet, snapshot: &Snapshot, more: impl Iterator<Item = StationId>) {
-        let earlier = match &self.stage {
-            Stage::Carried => None,
-            Stage::Counting(holders) => Some(holders),
+        let (mut holders, is_late) = match &self.stage {
+            Stage::Carried => (Holders::default(), snapshot.idle_since(self.run) > 0),
+            Stage::Counting(holders) => (holders.clone(), true),
             _ => return,
         };
-        let stations = 0..fleet.class().stations as StationId;
-        let known = (stations.clone()).filter(|&id| earlier.is_some_and(|it| it.contains(id)));
-        let mut holders = Holders(vec![0; Holders::len_in(fleet)]);
-        for id in known.chain(more).filter(|&id| fleet.is_rover(id)) {
-            holders.0[usize::from(id / 8)] |= 1 << (id % 8);
-        }
-        let ids = stations.filter(|&id| holders.contains(id));
-        let count = ids.clone().count();
-        // The header leaves out added rovers that have yet to come.
-        let is_enough = count >= quorum_of(fleet.rovers())
-            || (snapshot.header()).is_some_and(|it| it.is_quorum(fleet.link(), ids));
-        let unconfirmed = (fleet.rovers() - count) as u16;
-        self.stage = match (is_enough, earlier) {
-            (false, _) => Stage::Counting(holders),
-            (true, None) => Stage::Arrived { unconfirmed },
-            (true, Some(_)) => Stage::ArrivedLate {
-                unconfirmed,
-                shown_in: snapshot.run().unwrap_or(0),
-            },
+        holders.add(fleet, more);
+        self.stage = match holders.unconfirmed(fleet, snapshot) {
+            Some(unconfirmed) => snapshot.arrival(unconfirmed, is_late),
+            None => Stage::Counting(holders),
         };
     }
 }
@@ -163,7 +175,7 @@ impl Snapshot {
     pub fn forgotten_receipts(&self) -> Option<Run> {
         Some(
             self.dispatches(FORGOTTEN)
-                .find(|it| !it.is_withdrawal())?
+                .find(|it| it.unconfirmed().is_some())?
                 .run,
         )
     }
@@ -175,6 +187,59 @@ impl Snapshot {
                 .find(|it| it.is_withdrawal())?
                 .run,
         )
+    }
+
+    fn arrival(&self, unconfirmed: u16, is_late: bool) -> Stage {
+        let shown_in = self.run().unwrap_or(0);
+        match is_late {
+            true => Stage::ArrivedLate {
+                unconfirmed,
+                shown_in,
+            },
+            false => Stage::Arrived { unconfirmed },
+        }
+    }
+
+    fn idle(&self) -> &[(Run, Run)] {
+        match self
+            .dispatches
+            .iter()
+            .map(|it| &it.stage)
+            .find(|it| matches!(it, Stage::Idle(_)))
+        {
+            Some(Stage::Idle(stretches)) => stretches,
+            _ => &[],
+        }
+    }
+
+    fn idle_since(&self, run: Run) -> Run {
+        self.idle()
+            .iter()
+            .filter(|it| it.0 >= run)
+            .map(|it| it.1)
+            .sum()
+    }
+
+    /// The runs since `run`, less those with no members.
+    pub fn age(&self, run: Run) -> Run {
+        let now = self.last_counted().unwrap_or(0);
+        now.saturating_sub(run + self.idle_since(run))
+    }
+
+    /// Notes that no run had members `after` one, and up to the run that the next such `follows`.
+    pub(super) fn note_idle(&mut self, fleet: &Fleet, after: Option<Run>, follows: Option<Run>) {
+        let mut stretches = self.idle().to_vec();
+        let new = after
+            .zip(follows)
+            .filter(|it| it.0 < it.1 && bid_field(fleet).is_some());
+        stretches.retain(|it| self.age(it.0) <= AWAITED_RUNS + 1 + new.map_or(0, |it| it.1 - it.0));
+        stretches.extend(new.map(|(after, follows)| (after, follows - after)));
+        stretches.sort_by_key(|it| Reverse(it.1));
+        stretches.truncate(MAX_IDLE);
+        (self.dispatches).retain(|it| !matches!(it.stage, Stage::Idle(_)));
+        if !stretches.is_empty() {
+            leave_sign(&mut self.dispatches, 0, Stage::Idle(stretches));
+        }
     }
 
     /// The last run that rover `id` entered. One that only another epoch had may have no row.
@@ -192,34 +257,36 @@ impl Snapshot {
         letter: &Letter,
         carried: Option<Run>,
     ) -> bool {
-        let is_here = |id| self.last_heard(fleet, id) == self.run();
         self.dispatches(from).any(|it| {
             let is_it = it.content == letter.content();
             let went_along = (it.to, Some(it.run)) == (letter.to, carried);
             match &it.stage {
                 Stage::Withdrawn => is_it,
                 Stage::Counting(holders) => {
-                    let mut lacking = self.ids().filter(|&id| !holders.contains(id));
-                    is_it && (Some(it.run) == self.run() || !lacking.any(is_here))
+                    is_it && (self.age(it.run) == 0 || !self.has_any_but(fleet, holders))
                 }
                 Stage::Carried => {
                     (is_it || went_along) && it.to.is_none_or(|to| self.awaits(fleet, to, it.run))
                 }
                 Stage::Arrived { .. } => is_it || went_along,
-                Stage::ArrivedLate { .. } => is_it,
+                Stage::ArrivedLate { .. } | Stage::Idle(_) => is_it,
             }
         })
     }
 
+    /// Whether a rover that is not among the `holders` has entered its run.
+    pub fn has_any_but(&self, fleet: &Fleet, holders: &Holders) -> bool {
+        (self.ids()).any(|id| !holders.contains(id) && self.last_heard(fleet, id) == self.run())
+    }
+
     /// Whether an addressee may hold the order that `run` carried, and still has time to say so.
     pub fn expects_receipt(&self, fleet: &Fleet, to: Option<StationId>, run: Run) -> bool {
-        to.is_none_or(|to| self.last_heard(fleet, to) >= Some(run))
-            && self.run() <= Some(run + AWAITED_RUNS)
+        to.is_none_or(|to| self.last_heard(fleet, to) >= Some(run)) && self.age(run) <= AWAITED_RUNS
     }
 
     /// Whether rover `id` entered the recent `run`, and has yet to say that it committed that.
     fn awaits(&self, fleet: &Fleet, id: StationId, run: Run) -> bool {
-        self.last_heard(fleet, id) == Some(run) && self.run() <= Some(run + AWAITED_RUNS)
+        self.last_heard(fleet, id) == Some(run) && self.age(run) <= AWAITED_RUNS
     }
 
     /// Whether its run may carry this `letter`. Only an order to all is repeated while it has a dispatch.
@@ -276,12 +343,7 @@ impl Snapshot {
                 if receipt.is_for_all {
                     dispatch.count(fleet, self, [author].into_iter());
                 } else {
-                    let (unconfirmed, shown_in) = (0, run);
-                    dispatch.run = receipt.run;
-                    dispatch.stage = Stage::ArrivedLate {
-                        unconfirmed,
-                        shown_in,
-                    };
+                    (dispatch.run, dispatch.stage) = (receipt.run, self.arrival(0, true));
                 }
                 let place = place.unwrap_or(self.dispatches.len());
                 self.dispatches.insert(place, dispatch);
@@ -295,26 +357,28 @@ impl Snapshot {
     }
 
     /// Takes the receipts in a run's `entries`. It keeps each until its sender has seen it, and the dispatches
-    /// whose addressees are awaited. A sender offers any other again.
+    /// whose addressees are awaited. A sender offers any other again. The last run with members was `after`.
     pub(super) fn confirm(
         &mut self,
         fleet: &Fleet,
-        follows: Option<Run>,
+        after: Option<Run>,
         entries: &[(StationId, Standing)],
     ) {
         let standing = |id| Some(entries.iter().find(|it| it.0 == id)?.1);
-        let mut dispatches = core::mem::take(&mut self.dispatches);
+        let mut dispatches = self.dispatches.clone();
         // An order that has arrived must not pass for a withdrawn one once its receipt is gone.
         let arrived = dispatches.iter().filter(|it| it.unconfirmed().is_some());
         let arrived = Vec::from_iter(arrived.map(|it| (it.from, it.content)));
         forget(&mut dispatches, |_, it| {
             it.is_withdrawal() && arrived.contains(&(it.from, it.content))
         });
+        // The orders to all whose senders know every holder, and go on counting for themselves.
+        let mut passed_on = Vec::new();
         dispatches.retain_mut(|it| {
             if it.from == FORGOTTEN || it.is_withdrawal() {
                 return true;
             }
-            let (run, shown_by) = (Some(it.run), it.shown_by().min(follows));
+            let (run, shown_by) = (Some(it.run), it.shown_by().min(after));
             // Only a later row shows the sender that a disk which it gets back is too old to know.
             // One that sleeps between runs is never an owner, and writes its row by a claim.
             let has_seen = |sender: Standing| {
@@ -323,22 +387,34 @@ impl Snapshot {
             };
             let is_known = shown_by.is_some() && standing(it.from).is_some_and(has_seen);
             let holders = entries.iter().filter(|it| it.1.committed() == run);
-            let mut holders = holders.map(|it| it.0);
+            let (mut holders, before) = (holders.map(|it| it.0), it.stage.clone());
             match it.to {
                 None => it.count(fleet, self, holders),
                 Some(to) if it.stage == Stage::Carried && holders.any(|id| id == to) => {
-                    it.stage = Stage::Arrived { unconfirmed: 0 };
+                    it.stage = self.arrival(0, self.idle_since(it.run) > 0);
                 }
                 Some(_) => {}
             }
-            let is_awaited = |to| standing(to).is_none() && self.awaits(fleet, to, it.run);
+            let is_awaited =
+                |to| standing(to).is_none() && self.expects_receipt(fleet, Some(to), it.run);
             match it.stage {
                 Stage::Carried => it.to.is_some_and(is_awaited),
-                Stage::Counting(_) => self.run() <= Some(it.run + LEARNABLE_RUNS),
+                Stage::Counting(_) => {
+                    let sender = standing(it.from).filter(|_| it.stage == before);
+                    let is_passed_on = sender.is_some_and(|it| it.committed() >= after);
+                    passed_on.extend(is_passed_on.then_some((it.from, it.content)));
+                    !is_passed_on || self.age(it.run) <= AWAITED_RUNS
+                }
                 _ => !is_known,
             }
         });
-        make_room(&mut dispatches, fleet, self.run());
+        let yields = |it: &Dispatch| {
+            (
+                passed_on.contains(&(it.from, it.content)),
+                self.age(it.run) > AWAITED_RUNS,
+            )
+        };
+        make_room(&mut dispatches, fleet, self.run(), yields);
         self.dispatches = dispatches;
     }
 
@@ -347,14 +423,20 @@ impl Snapshot {
         forget(&mut self.dispatches, |_, it| Some(it.run) != run);
     }
 
-    /// Notes that the dispatches lack whatever was withdrawn in the runs up to this one.
-    pub(super) fn forget_withdrawals_of(&mut self, run: Run) {
+    /// Notes that the dispatches lack whatever arrived or was withdrawn in the runs up to this one.
+    pub(super) fn forget_orders_of(&mut self, run: Run) {
+        leave_sign(&mut self.dispatches, run, Stage::Arrived { unconfirmed: 0 });
         leave_sign(&mut self.dispatches, run, Stage::Withdrawn);
     }
 }
 
-/// Forgets what is over the limits in the snapshot of run `now`.
-fn make_room(dispatches: &mut Vec<Dispatch>, fleet: &Fleet, now: Option<Run>) {
+/// Forgets what is over the limits in the snapshot of run `now`. Of orders to all, the one that `yields` most goes first.
+fn make_room(
+    dispatches: &mut Vec<Dispatch>,
+    fleet: &Fleet,
+    now: Option<Run>,
+    yields: impl Fn(&Dispatch) -> (bool, bool),
+) {
     let places_of = |all: &[Dispatch], is_meant: fn(&Dispatch) -> bool| {
         Vec::from_iter((0..all.len()).filter(|&at| all[at].from != FORGOTTEN && is_meant(&all[at])))
     };
@@ -367,16 +449,15 @@ fn make_room(dispatches: &mut Vec<Dispatch>, fleet: &Fleet, now: Option<Run>) {
     oldest.truncate(oldest.len().saturating_sub(MAX_WITHDRAWALS));
     forget(dispatches, |at, _| oldest.contains(&at));
 
-    // The first are counted to their end, or many orders would keep each other from it.
     let mut counted = places_of(dispatches, |it| matches!(it.stage, Stage::Counting(_)));
-    counted.sort_by_key(|&at| now > Some(dispatches[at].run + AWAITED_RUNS));
+    counted.sort_by_key(|&at| yields(&dispatches[at]));
     let most = (HOLDERS_ROOM / Holders::len_in(fleet)).max(1);
     counted.drain(..most.min(counted.len()));
     forget(dispatches, |at, _| counted.contains(&at));
 
     let mut places = places_of(dispatches, |it| !it.is_withdrawal());
     // The sign takes the room of one.
-    let has_sign = (dispatches.iter()).any(|it| it.from == FORGOTTEN && !it.is_withdrawal());
+    let has_sign = (dispatches.iter()).any(|it| it.from == FORGOTTEN && it.unconfirmed().is_some());
     if places.len() + usize::from(has_sign) > MAX_RECEIPTS {
         let has_twin = |at: usize| {
             let mut later = dispatches[at + 1..].iter();

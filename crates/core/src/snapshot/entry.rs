@@ -166,16 +166,15 @@ impl Entry {
 
     #[cfg(test)]
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
-        self.write_within(fields, run, entry_room(fields), bits);
+        (self.fitted(fields, run, entry_room(fields))).write_whole(fields, run, bits);
     }
 
-    pub fn write_within(&self, fields: &[Field], run: Run, room: usize, bits: &mut BitWriter<'_>) {
-        let entry = self.fitted(fields, run, room.max(entry_room(fields)));
-        (entry.lag_numbers(run)).for_each(|(it, width)| bits.put_number(it.into(), width));
-        bits.put(entry.claim.is_some().into(), 1);
-        entry.claim.inspect(|it| it.write(bits));
-        let values = fields.iter().zip(entry.values);
-        (values.filter(|_| has_values(entry.claim)))
+    pub(super) fn write_whole(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
+        (self.lag_numbers(run)).for_each(|(it, width)| bits.put_number(it.into(), width));
+        bits.put(self.claim.is_some().into(), 1);
+        self.claim.inspect(|it| it.write(bits));
+        let values = fields.iter().zip(self.values);
+        (values.filter(|_| has_values(self.claim)))
             .for_each(|(field, value)| bits.put_number(value.into(), field.bits));
     }
 
@@ -220,7 +219,7 @@ impl Entry {
         }
     }
 
-    fn fitted(mut self, fields: &[Field], run: Run, room: usize) -> Self {
+    pub(super) fn fitted(mut self, fields: &[Field], run: Run, room: usize) -> Self {
         self.shorten_lags(fields, run, room);
         if self.full_bits(fields, run) > room {
             (self.caveat, self.committed) = (self.caveat.or(Some(Caveat::Cramped)), None);
@@ -259,7 +258,7 @@ pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
 }
 
 /// What an entry says that bears on receipts, and on the coordinator's term.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Standing {
     /// The [`count`] of its last commit, as short as a row has it.
     pub commits: u32,

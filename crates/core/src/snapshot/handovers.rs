@@ -3,7 +3,6 @@
 
 use alloc::vec::Vec;
 
-use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::Snapshot;
@@ -33,7 +32,7 @@ impl Handover {
     /// The most bytes that it takes in `fleet`, under its id or an alias.
     fn len(self, fleet: &Fleet) -> usize {
         let id = fleet.class().stations as StationId;
-        serialized_size(&Handover { id, ..self }).expect("plain data")
+        super::len_of(&Handover { id, ..self })
     }
 }
 
@@ -43,10 +42,10 @@ impl Snapshot {
     }
 }
 
-/// Notes that `claim` is granted `row`, and whether its log `has_row`.
+/// Notes that `claim` is granted `row`, and whether its log `has_row`. `joined` gives its hardware's first epoch.
 pub(super) fn note(
     handovers: &mut Vec<Handover>,
-    fleet: &Fleet,
+    joined: impl Fn(StationId) -> u32,
     (id, row): (StationId, Name),
     (claim, has_row): (Claim, bool),
 ) {
@@ -55,8 +54,11 @@ pub(super) fn note(
     for open in handovers.iter_mut().filter(|it| it.id == id && !has_row) {
         open.until = open.until.or(row.run);
     }
-    let epoch = fleet.joined(id);
-    if claim.is_newcomer && row.epoch < epoch {
+    if let Some(epoch) = claim
+        .is_newcomer
+        .then(|| joined(id))
+        .filter(|&it| row.epoch < it)
+    {
         handovers.push(Handover {
             id,
             epoch,

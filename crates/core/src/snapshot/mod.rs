@@ -38,7 +38,7 @@ pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;
 pub(crate) use self::orders::Bundle;
 pub(crate) use self::proposal::{Papers, Proposal, WhyNot};
-pub(crate) use self::replica::Replica;
+pub(crate) use self::replica::{Inputs, Replica};
 pub(crate) use self::row_cipher::RowCipher;
 use self::rows::{Row, Rows};
 use crate::chain::Header;
@@ -105,6 +105,14 @@ impl Head {
     fn version(&self, fleet: &Fleet) -> Option<Version> {
         self.header.map(|it| fleet.link().version(&it))
     }
+
+    fn followed_by(&self, header: Header) -> Head {
+        let is_new = header.season > self.season();
+        Head {
+            header: Some(header),
+            season_from: is_new.then_some(header.run).or(self.season_from),
+        }
+    }
 }
 
 impl Snapshot {
@@ -151,6 +159,11 @@ impl Snapshot {
         self.head.run()
     }
 
+    /// The last run that had members. Only such a run steps the states, and ages a receipt.
+    pub fn last_counted(&self) -> Option<Run> {
+        self.ids().map(|id| self.rows.run(id)).max()?
+    }
+
     pub fn header(&self) -> Option<&Header> {
         self.head.header.as_ref()
     }
@@ -191,6 +204,10 @@ fn is_current(fleet: &Fleet, epoch: u32) -> bool {
 /// The number of runs up to and including `run`.
 pub(crate) fn count(run: Option<Run>) -> Run {
     run.map_or(0, |run| run + 1)
+}
+
+fn len_of(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("plain data")
 }
 
 pub(crate) fn hash(value: &impl Serialize) -> Digest {

@@ -12,7 +12,6 @@ use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
 use crate::chain::Entrant;
-use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
 /// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
@@ -63,32 +62,57 @@ pub(crate) enum WhyNot {
 impl Proposal {
     /// Lays the entries of `run` on their base.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>) -> Result<Self, WhyNot> {
-        let mut proposal = Proposal::draft_granting(fleet, run, papers, usize::MAX)?;
+        let mut proposal = Proposal::draft_with_every_salt(fleet, run, papers)?;
         (proposal.snapshot).forget_owners_salts(MOST_GOSSIPED_SALTS, papers.entries);
         Ok(proposal)
     }
 
-    /// The same on a fence, with every salt, and with all but so many `claims` put off.
-    pub(super) fn draft_granting(
+    pub(super) fn draft_with_every_salt(
         fleet: &Fleet,
         run: Run,
         papers: Papers<'_>,
-        claims: usize,
     ) -> Result<Self, WhyNot> {
-        if run >= u32::MAX.into() {
-            // A row holds the count of a run in 32 bits.
-            return Err(WhyNot::TooLong);
+        let base = papers.base;
+        let (head, entries) = base.next_head(fleet, run, papers.entries, papers.fixed)?;
+        let mut snapshot = base.laid(fleet, head, &entries, |id| fleet.joined(id));
+        if snapshot.last_counted() == Some(run) {
+            let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
+            snapshot.note_idle(fleet, base.last_counted(), base.run());
+            snapshot.confirm(fleet, base.last_counted(), &standings);
         }
-        let (head, entries) = papers
-            .base
-            .next_head(fleet, run, papers.entries, papers.fixed)?;
-        Ok(Proposal::lay(fleet, head, &entries, papers, claims))
+        let bundles = bundles(fleet, &snapshot, papers);
+        let mut proposal = Proposal::of(snapshot, base.run(), papers.relays_down.to_vec());
+        for (from, bundle) in bundles {
+            let letters = bundle
+                .letters
+                .iter()
+                .filter(|it| proposal.snapshot.admits(from, it));
+            proposal
+                .letters
+                .extend(letters.map(|it| (from, it.clone())));
+            proposal
+                .notes
+                .extend(bundle.notes.iter().map(|&it| (from, it)));
+        }
+        Ok(proposal)
     }
 
-    pub(super) fn with_first_salts_of(&self, base: &Snapshot, bits: u32) -> Self {
-        let mut proposal = self.clone();
-        proposal.snapshot.rows.shorten_first_salts(&base.rows, bits);
-        proposal
+    /// With no orders.
+    pub(super) fn of(
+        snapshot: Snapshot,
+        follows: Option<Run>,
+        relays_down: Vec<StationId>,
+    ) -> Self {
+        let rows = snapshot.ids().map(|id| (id, snapshot.row(id)));
+        let claims = rows.filter(|it| it.1.claimed.is_some() && it.1.claimed == snapshot.run());
+        Proposal {
+            claims: claims.map(|(id, row)| (id, row.claim_salt)).collect(),
+            snapshot,
+            follows,
+            letters: Vec::new(),
+            relays_down,
+            notes: Vec::new(),
+        }
     }
 
     pub fn epoch(&self) -> u32 {
@@ -136,14 +160,6 @@ impl Proposal {
         self.notes.contains(&(author, note))
     }
 
-    /// Carries a bundle of rover `from`, less the letters that are on their way, have arrived or are withdrawn.
-    pub(super) fn carry(&mut self, from: StationId, bundle: &Bundle) {
-        let letters = bundle.letters.iter();
-        let admitted = letters.filter(|it| self.snapshot.admits(from, it));
-        self.letters.extend(admitted.map(|it| (from, it.clone())));
-        self.notes.extend(bundle.notes.iter().map(|&it| (from, it)));
-    }
-
     pub fn relays_down(&self) -> &[StationId] {
         &self.relays_down
     }
@@ -165,39 +181,30 @@ impl Proposal {
     pub fn digest(&self, fleet: &Fleet) -> Digest {
         super::hash(&self.to_bytes(fleet))
     }
+}
 
-    fn lay(
+impl Snapshot {
+    /// The next, with this `head` and these `entries` in its rows. `joined` gives a newcomer's first epoch.
+    pub(super) fn laid(
+        &self,
         fleet: &Fleet,
         head: Head,
         entries: &[(StationId, Entry)],
-        papers: Papers<'_>,
-        most_claims: usize,
-    ) -> Proposal {
-        let (base, mut claims) = (papers.base, Vec::new());
-        let mut rows = base.rows.clone();
+        joined: impl Fn(StationId) -> u32,
+    ) -> Snapshot {
+        let (mut rows, mut handovers) = (self.rows.clone(), self.handovers.clone());
         for id in 0..fleet.class().stations as StationId {
             let mut row = rows.get(id);
             clear(&mut row.values, fleet.fields(), FieldKind::Memo);
             rows.set(id, row);
         }
-        // Claims that are put off take turns, or a rover that keeps restarting could hold up another.
-        let may_wait =
-            |(id, it): &&(_, Entry)| it.claim.is_some() && base.row(*id).name.run.is_some();
-        let mut put_off = Vec::from_iter(entries.iter().filter(may_wait).map(|it| it.0));
-        put_off.sort_by_key(|&id| mix(count(head.run()), id.into()));
-        put_off.drain(..most_claims.min(put_off.len()));
-        put_off.sort_unstable();
-        let mut handovers = base.handovers.clone();
-        for &(id, entry) in entries
-            .iter()
-            .filter(|it| put_off.binary_search(&it.0).is_err())
-        {
+        for &(id, entry) in entries {
             let mut row = rows.get(id);
             let name = head.name_of(&entry, row);
             if let Some(claim) = entry.claim {
                 handovers::note(
                     &mut handovers,
-                    fleet,
+                    &joined,
                     (id, row.name),
                     (claim, name.is_some()),
                 );
@@ -209,7 +216,6 @@ impl Proposal {
                     row.is_early = entry.claim.map_or(row.is_early, |it| it.is_early);
                 }
                 (None, Some(claim)) => {
-                    claims.push((id, claim.salt));
                     (row.claimed, row.claim_salt) = (head.run(), claim.salt);
                 }
                 (None, None) => continue,
@@ -218,33 +224,20 @@ impl Proposal {
         }
         handovers::trim(&mut handovers, fleet);
         let state = |name| {
-            base.states
+            self.states
                 .get(name)
-                .filter(|_| head.season() == base.head.season())
+                .filter(|_| head.season() == self.season())
         };
         let names = fleet.needs().states.iter();
         let states = names.map(|name| (name.clone(), state(name).cloned().unwrap_or_default()));
-        let mut snapshot = Snapshot {
+        Snapshot {
             head,
             rows,
             states: states.collect(),
-            dispatches: base.dispatches.clone(),
-            adopted_runs: adopted_runs(fleet, base, head, entries),
+            dispatches: self.dispatches.clone(),
+            adopted_runs: adopted_runs(fleet, self, head, entries),
             handovers,
-        };
-        let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
-        snapshot.confirm(fleet, base.run(), &standings);
-        let bundles = bundles(fleet, &snapshot, papers);
-        let mut proposal = Proposal {
-            snapshot,
-            follows: base.run(),
-            claims,
-            letters: Vec::new(),
-            relays_down: papers.relays_down.to_vec(),
-            notes: Vec::new(),
-        };
-        (bundles.into_iter()).for_each(|(from, bundle)| proposal.carry(from, bundle));
-        proposal
+        }
     }
 }
 
@@ -267,6 +260,10 @@ fn adopted_runs(
     entries: &[(StationId, Entry)],
 ) -> Vec<Page> {
     let mut runs = base.adopted_runs.clone();
+    // The list waits out a night, since it is for the rovers that went off without a commit.
+    if entries.is_empty() && base.last_counted() != base.run() {
+        return runs;
+    }
     let is_plain = base.head.is_committed(fleet, entries) && is_current(fleet, base.head.epoch());
     if let Some(followed) = base.page().filter(|_| !is_plain) {
         runs.extend([followed].into_iter().chain(head.page()));

@@ -32,6 +32,10 @@ impl Snapshot {
         entries: &[(StationId, Entry)],
         fixed: &[Entrant],
     ) -> Result<(Head, Entries), WhyNot> {
+        if run >= u32::MAX.into() {
+            // A row holds the count of a run in 32 bits.
+            return Err(WhyNot::TooLong);
+        }
         let rovers = &entrants(fleet, entries);
         let Some(header) = (fleet.link()).draft(run, self.header(), Entrants { fixed, rovers })
         else {
@@ -41,13 +45,7 @@ impl Snapshot {
         let is_laid = |it: &Entry| header.voters.is_fixed || it.snapshot <= self.version(fleet);
         let mut laid = entries.to_vec();
         laid.retain(|it| fleet.is_rover(it.0) && is_laid(&it.1));
-        let head = Head {
-            header: Some(header),
-            season_from: (header.season > self.season())
-                .then_some(run)
-                .or(self.season_from()),
-        };
-        Ok((head, laid))
+        Ok((self.head.followed_by(header), laid))
     }
 
     /// [`Epoch::takes_from_rovers`](crate::chain::Epoch::takes_from_rovers).

@@ -6,299 +6,265 @@ use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
 use super::entry::Standing;
-use super::sealed::{Enclosures, SealedEntry, SealedProposal, SealedState, mark_of};
-use super::{Bundle, Caveat, Entry, Papers, Proposal, Snapshot, Version, WhyNot};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, mark_of};
+use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
-use crate::chain::Entrant;
+use crate::chain::{Entrant, Header};
+use crate::wire::mix::mix;
 use crate::{Fleet, Run, StationId};
-
-/// Claims may lengthen a proposal by its room divided by this, since that gets through a whole fence.
-const CLAIMS_SHARE: usize = 4;
 
 /// Anything else is cut before the salts of a fleet's first proposal get shorter than this.
 const LEAST_SALT_BITS: u32 = 7;
 
-/// What a relay keeps from run to run, in memory and for one epoch.
+/// A proposal with entries leaves this much of its room, so that one with none fits on it, whatever its header.
+pub(super) const HEAD_GROWTH: usize = 32;
+
+/// The newest proposal that a relay holds. That is all which the next one needs, and any rover can open it.
 #[derive(Clone)]
 pub(crate) struct Replica {
     fleet: Arc<Fleet>,
     sealed: Arc<Fleet>,
-    /// The newest snapshot whose state has come.
-    whole: Copy,
-    /// A newer one from a proposal, with the state from before that proposal. Only rovers can work out the next.
-    latest: Option<Copy>,
-    /// Whether the run of that one has committed.
-    is_decided: bool,
+    bytes: Arc<[u8]>,
+    base: Arc<SealedProposal>,
 }
 
-#[derive(Clone, Hash)]
-struct Copy {
-    snapshot: Snapshot,
-    handed: Option<Run>,
-    state: SealedState,
+/// What has reached an acceptor in one run.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Inputs<'a> {
+    /// These two are by alias, and ascending.
+    pub rows: &'a [(StationId, &'a [u8])],
+    pub bundles: &'a [(StationId, &'a [u8])],
+    /// As rovers have [sealed](super::RowCipher::seal_state) them.
+    pub states: &'a [&'a [u8]],
+    /// In ascending order.
+    pub relays_down: &'a [StationId],
+}
+
+/// What a draft has left, as it is cut.
+struct Cut {
+    entries: Vec<(StationId, SealedEntry)>,
+    enclosures: Enclosures,
+    has_orders: bool,
+    /// Of the entrants that know their rows without them, so many keep their salts.
+    salts: usize,
+    /// How often the snapshot's lists are halved.
+    halvings: usize,
+    least_salt_bits: u32,
 }
 
 impl Hash for Replica {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.whole, &self.latest, self.is_decided).hash(state);
+        self.bytes.hash(state);
     }
 }
 
 impl Replica {
+    /// Before any run.
     pub fn new(fleet: Arc<Fleet>) -> Replica {
-        let sealed = fleet.sealed();
-        let whole = Copy {
-            snapshot: Snapshot::clone(&fleet.shared(&[], || Arc::new(Snapshot::new(&sealed)))),
-            handed: None,
-            state: SealedState::Missing,
-        };
-        Replica {
+        Replica::from_bytes(fleet, &[]).expect("no bytes stand for no snapshot")
+    }
+
+    /// Takes a proposal, also one of an earlier epoch, or a snapshot that a rover has
+    /// [sealed](super::RowCipher::seal_snapshot). None if the fleet's rovers could not open it.
+    pub fn from_bytes(fleet: Arc<Fleet>, bytes: &[u8]) -> Option<Replica> {
+        Some(Replica {
+            base: SealedProposal::from_bytes(&fleet, bytes)?,
+            bytes: fleet.shared(bytes, || bytes.into()),
+            sealed: fleet.sealed(),
             fleet,
-            sealed,
-            whole,
-            latest: None,
-            is_decided: false,
-        }
+        })
     }
 
-    /// The newest that it holds.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Its rovers go by their aliases, and their values are sealed.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.base.snapshot
+    }
+
+    pub fn header(&self) -> Option<Header> {
+        self.snapshot().header().copied()
+    }
+
     pub fn version(&self) -> Option<Version> {
-        let newest = self.latest.as_ref().unwrap_or(&self.whole);
-        newest.snapshot.version(&self.fleet)
+        self.snapshot().version(&self.fleet)
     }
 
-    /// Takes a snapshot that a rover has [sealed](super::Row cipher::seal_snapshot).
-    pub fn take_snapshot(&mut self, bytes: &[u8]) -> Option<()> {
-        let ((handed, state), rest) = postcard::take_from_bytes(bytes).ok()?;
-        let snapshot = (self.fleet).shared(rest, || Snapshot::from_bytes(&self.sealed, rest))?;
-        let version = snapshot.version(&self.fleet);
-        if version > self.whole.snapshot.version(&self.fleet) {
-            self.whole = Copy {
-                snapshot,
-                handed,
-                state,
-            };
-            (self.latest).take_if(|it| it.snapshot.version(&self.fleet) <= version);
-        }
-        Some(())
+    /// How many entrants it has, and which relays it has down.
+    pub fn summary(&self) -> (usize, Vec<StationId>) {
+        let proposal = self.base.proposal(&self.fleet, self.snapshot().clone());
+        (proposal.entrants(&self.sealed), proposal.relays_down)
     }
 
-    /// Takes a state that a rover has [sealed](super::Row cipher::seal_state).
-    pub fn take_state(&mut self, version: Version, bytes: &[u8]) {
-        let is_its = |it: &mut Copy| it.snapshot.version(&self.fleet) == Some(version);
-        if let Some(copy) = self.latest.take_if(is_its) {
-            let state = SealedState::Settled(bytes.to_vec());
-            self.whole = Copy { state, ..copy };
-        }
-    }
-
-    /// Ends a run, with its `proposal` if the relay holds one. A snapshot that nobody has completed in a whole
-    /// run may be one that no rover holds, and would keep them from handing in theirs.
-    pub fn follow(&mut self, proposal: Option<&[u8]>, is_decided: bool) {
-        self.is_decided = is_decided;
-        let read = proposal.and_then(|it| self.read(it));
-        if let Some(Enclosures { base, state, .. }) = read.as_ref().map(|it| &it.enclosures)
-            && *state != SealedState::Missing
-            && let Some(copy) = self.latest.take_if(|it| it.snapshot.page() == *base)
-        {
-            let state = state.clone();
-            self.whole = Copy { state, ..copy };
-        }
-        self.latest = read.map(|it| Copy {
-            snapshot: it.proposal.snapshot.clone(),
-            handed: it.enclosures.handed,
-            state: self.state_after(&it),
-        });
-    }
-
-    /// What rovers could work out the state of a proposal's snapshot from, if none of them held it.
-    fn state_after(
-        &self,
-        SealedProposal {
-            proposal,
-            enclosures,
-        }: &SealedProposal,
-    ) -> SealedState {
-        use SealedState::{Missing, Settled, Unsettled};
-        let (has_states, season) = (
-            !self.fleet.needs().states.is_empty(),
-            enclosures.base_season,
-        );
-        let state = match &enclosures.state {
-            // It came too late for the proposal, or that had no room for it.
-            Missing if self.whole.snapshot.page() == enclosures.base => &self.whole.state,
-            state => state,
-        };
-        // The run that takes this up has no members, so the census has no coordinator to remember.
-        let needs_state = self.fleet.needs().states.iter().any(|it| it != CENSUS);
-        let (bytes, season, mut runs) = match state.clone() {
-            Missing if needs_state && enclosures.base.is_some() => return Missing,
-            Missing => (Vec::new(), season, Vec::new()),
-            Settled(bytes) => (bytes, season, Vec::new()),
-            Unsettled {
-                bytes,
-                season,
-                runs,
-            } => (bytes, season, runs),
-        };
-        runs.push(proposal.run());
-        match has_states {
-            true => Unsettled {
-                bytes,
-                season,
-                runs,
-            },
-            false => Settled(bytes),
-        }
-    }
-
-    /// The proposal of these `rows` and `bundles`, which are by alias and ascending, in at `most` so many bytes.
-    pub fn draft(
+    /// The header of the proposal of `run`, if the entries of the `fixed` stations are enough.
+    pub fn next_header(
         &self,
         run: Run,
         fixed: &[Entrant],
         rows: &[(StationId, &[u8])],
-        bundles: &[(StationId, &[u8])],
-        relays_down: &[StationId],
-        most: usize,
-    ) -> Result<Vec<u8>, WhyNot> {
-        let read = self.entries(run, rows);
-        let mut entries = Vec::from_iter(read.iter().map(|&(alias, it)| (alias, it.entry)));
-        let (base, state) = self.base();
-        // Rovers need the rows as they are to catch up with the state, so this run has no members.
-        if let SealedState::Unsettled { .. } = state {
-            (entries.iter_mut()).for_each(|it| _ = it.1.caveat.get_or_insert(Caveat::Cramped));
-        }
-        let papers = Papers {
-            entries: &entries,
-            fixed,
-            base: &base.snapshot,
-            bundles: &[],
-            relays_down,
-        };
-        let lay = |claims| Proposal::draft_granting(&self.sealed, run, papers, claims);
-        let (proposal, laid) = (
-            lay(usize::MAX)?,
-            base.snapshot.admit(&self.sealed, run, &entries, fixed)?,
-        );
-
-        let bundle = |alias| {
-            let [row, bundle] = [rows, bundles].map(|all| all.iter().find(|it| it.0 == alias));
-            Some(bundle?.1.strip_suffix(&mark_of(row?.1))?.to_vec())
-        };
-        let is_member = |alias| proposal.snapshot.row(alias).name.run == Some(run);
-        let bids = read.iter().map(|&(alias, it)| (alias, it.bid));
-        let bids = bids.filter(|it| it.1 != 0 && is_member(it.0) && bundle(it.0).is_some());
-        let enclosures = Enclosures {
-            base: base.snapshot.page(),
-            base_season: base.snapshot.season(),
-            handed: base.handed,
-            state: state.clone(),
-            bundles: Bundle::winners(bids)
-                .into_iter()
-                .flat_map(|it| bundle(it.0))
-                .collect(),
-            is_brief: false,
-            standings: Standing::pack(&self.fleet, run, &laid),
-        };
-        self.cut_to_fit(
-            SealedProposal {
-                proposal,
-                enclosures,
-            },
-            &base.snapshot,
-            (lay, &laid),
-            most,
-        )
-    }
-
-    /// The snapshot to build on, and its state. A proposal that a quorum could not open would be of no use.
-    fn base(&self) -> (&Copy, &SealedState) {
-        if let Some(latest) = &self.latest {
-            return (latest, &SealedState::Missing);
-        }
-        (&self.whole, &self.whole.state)
-    }
-
-    /// Shortens first salts, then puts off orders, then claims. If need be it forgets the snapshot's oldest salts and lists,
-    /// which only a proposal can shorten, and last of all it leaves out the state.
-    fn cut_to_fit(
-        &self,
-        mut draft: SealedProposal,
-        base: &Snapshot,
-        (lay, laid): (
-            impl Fn(usize) -> Result<Proposal, WhyNot>,
-            &[(StationId, Entry)],
-        ),
-        most: usize,
-    ) -> Result<Vec<u8>, WhyNot> {
-        let (lengths, whole) = (
-            self.fleet.class().sealed_lengths(),
-            draft.to_bytes(&self.sealed),
-        );
-        if whole.len() <= lengths.proposal.min(most) {
-            return Ok(whole);
-        }
-        let bare = lay(0)?.with_first_salts_of(base, 0).to_bytes(&self.sealed);
-        let needed = bare.len() + draft.enclosures.standings.len() + lengths.enclosures;
-        let room = most.min(needed.max(lengths.proposal) + lengths.proposal / CLAIMS_SHARE);
-        let mut proposal = draft.proposal.clone();
-        let mut claims = laid.iter().filter(|it| it.1.claim.is_some()).count();
-        let mut salts = laid.len();
-        loop {
-            let is_last = claims <= 1 && draft.enclosures.is_brief;
-            let (least_bits, room) = if is_last {
-                (0, most)
-            } else {
-                (LEAST_SALT_BITS, room)
-            };
-            for bits in (least_bits..=Salt::BITS).rev() {
-                draft.proposal = proposal.with_first_salts_of(base, bits);
-                let bytes = draft.to_bytes(&self.sealed);
-                if bytes.len() <= room {
-                    return Ok(bytes);
-                }
-            }
-            if !core::mem::replace(&mut draft.enclosures.is_brief, true) {
-                draft.enclosures.bundles.clear();
-            } else if claims > 1 || salts > 0 {
-                claims = (claims / 2).max(1);
-                salts /= 1 + usize::from(room == most);
-                proposal = lay(claims)?;
-                proposal.snapshot.forget_owners_salts(salts, laid);
-            } else if !proposal.snapshot.halve_lists()
-                && core::mem::take(&mut draft.enclosures.state) == SealedState::Missing
-            {
-                return Err(WhyNot::TooLong);
-            }
-        }
+    ) -> Result<Header, WhyNot> {
+        let entries = open_parts(&self.entries(run, rows));
+        let (head, _) = (self.snapshot()).next_head(&self.sealed, run, &entries, fixed)?;
+        Ok(head.header.expect("a proposal has a run"))
     }
 
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
-        let entries = self.entries(run, rows).into_iter();
-        let entries = Vec::from_iter(entries.map(|(alias, it)| (alias, it.entry)));
-        (self.base().0.snapshot).rovers_needed(&self.sealed, &entries)
+        (self.snapshot()).rovers_needed(&self.sealed, &open_parts(&self.entries(run, rows)))
     }
 
-    /// How many entrants `proposal` has, and which relays it has down.
-    pub fn summary(&self, proposal: &[u8]) -> Option<(usize, Vec<StationId>)> {
-        let proposal = &self.read(proposal)?.proposal;
-        Some((proposal.entrants(&self.fleet), proposal.relays_down.clone()))
+    /// The proposal with this `header`. Whatever the rovers have sent, there is one, and it has `len` bytes.
+    pub fn draft(&self, header: Header, inputs: Inputs, len: usize) -> Vec<u8> {
+        let (base, head) = (self.snapshot(), self.snapshot().head.followed_by(header));
+        let mut entries = self.entries(header.run, inputs.rows);
+        // Its log may go on from rows that this snapshot lacks.
+        entries.retain(|(_, it)| {
+            it.entry.snapshot <= self.version() || it.entry.committed <= base.run()
+        });
+        let lengths = self.fleet.class().sealed_lengths();
+        let mut enclosures = self.base.enclosures.clone();
+        enclosures.epoch = self.fleet.epoch();
+        let states = inputs.states.iter();
+        (states.filter(|it| it.len() <= lengths.enclosures))
+            .for_each(|it| enclosures.take_state(it));
+        let mut cut = Cut {
+            salts: entries.len(),
+            entries,
+            enclosures,
+            has_orders: true,
+            halvings: 0,
+            least_salt_bits: LEAST_SALT_BITS,
+        };
+        let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH);
+        loop {
+            let draft = self.lay(head, &cut, inputs);
+            let room = len.saturating_sub(HEAD_GROWTH * usize::from(!cut.entries.is_empty()));
+            let with_salts_of = |bits| {
+                let mut draft = draft.clone();
+                draft.snapshot.rows.shorten_first_salts(&base.rows, bits);
+                let bytes = draft.to_bytes(&self.sealed);
+                // Salts must not take the room of the orders for good.
+                let is_crowded = bytes.len() > table_room + super::len_of(&draft.enclosures);
+                let is_crowded = is_crowded && cut.salts > 0;
+                (bytes.len() <= room && !is_crowded, is_crowded, bytes)
+            };
+            let (mut fits, mut is_crowded, mut bytes) = with_salts_of(Salt::BITS);
+            if !fits {
+                (fits, is_crowded, bytes) = with_salts_of(cut.least_salt_bits);
+                let longer = (cut.least_salt_bits + 1..Salt::BITS).filter(|_| fits).rev();
+                bytes = (longer.map(with_salts_of).find(|it| it.0)).map_or(bytes, |it| it.2);
+            }
+            if is_crowded {
+                cut.salts /= 2;
+            } else if fits || !self.cut_more(&mut cut, draft) {
+                bytes.resize(bytes.len().max(len), 0);
+                return bytes;
+            }
+        }
     }
 
-    /// The snapshot of `proposal`, whose values are sealed.
-    pub fn snapshot_of(&self, proposal: &[u8]) -> Option<Snapshot> {
-        Some(self.read(proposal)?.proposal.snapshot.clone())
+    /// Gives up whatever costs least. Returns false if there is nothing left, which takes an epoch
+    /// with less room than the last.
+    fn cut_more(&self, cut: &mut Cut, mut draft: SealedProposal) -> bool {
+        let (run, base) = (draft.snapshot.run(), self.snapshot());
+        let owed = &cut.enclosures.steps;
+        let displaces = |alias| (owed.iter()).any(|it| base.rows.run(alias) == Some(it.page.run));
+        let aliases = || cut.entries.iter().map(|it| it.0);
+        let displacers = Vec::from_iter(aliases().filter(|&it| displaces(it)));
+        // Only an algorithm's own state needs every step. Senders repeat their orders, and the census elects.
+        let may_forget =
+            !owed.is_empty() && self.fleet.needs().states.iter().all(|it| it == CENSUS);
+        let claimants = cut.entries.iter().filter(|it| it.1.entry.claim.is_some());
+        let claimants = Vec::from_iter(claimants.map(|it| it.0));
+        let mut leaving = Vec::new();
+        if may_forget && (!displacers.is_empty() || !cut.has_orders) {
+            cut.enclosures.forget_steps();
+        } else if core::mem::take(&mut cut.has_orders) {
+        } else if !displacers.is_empty() {
+            leaving = displacers;
+        } else if cut.salts > 0 {
+            cut.salts /= 2;
+        } else if draft.snapshot.halve_lists() {
+            cut.halvings += 1;
+        } else if core::mem::take(&mut cut.least_salt_bits) > 0 {
+        } else if !cut.entries.is_empty() {
+            leaving = Some(claimants)
+                .filter(|it| !it.is_empty())
+                .unwrap_or_else(|| aliases().collect());
+        } else if cut.enclosures.state != self.base.enclosures.state {
+            let epoch = self.fleet.epoch();
+            cut.enclosures = Enclosures {
+                epoch,
+                ..self.base.enclosures.clone()
+            };
+        } else {
+            return cut.enclosures.forget_orders();
+        }
+        // By lot, or a rover that keeps restarting could hold up another.
+        leaving.sort_by_key(|&alias| mix(super::count(run), alias.into()));
+        leaving.truncate(leaving.len().div_ceil(2));
+        leaving.sort_unstable();
+        cut.entries
+            .retain(|it| leaving.binary_search(&it.0).is_err());
+        true
     }
 
-    fn read(&self, proposal: &[u8]) -> Option<Arc<SealedProposal>> {
-        SealedProposal::from_bytes(&self.fleet, &self.sealed, proposal)
+    fn lay(&self, head: Head, cut: &Cut, inputs: Inputs) -> SealedProposal {
+        let (base, entries) = (self.snapshot(), open_parts(&cut.entries));
+        let joined =
+            |alias| (cut.entries.iter().find(|it| it.0 == alias)).map_or(0, |it| it.1.joined);
+        let mut snapshot = base.laid(&self.sealed, head, &entries, joined);
+        snapshot.forget_owners_salts(cut.salts, &entries);
+        (0..cut.halvings).for_each(|_| _ = snapshot.halve_lists());
+
+        let header = *snapshot.header().expect("a proposal has a run");
+        let is_member = |alias| snapshot.rows.run(alias) == Some(header.run);
+        let mut enclosures = cut.enclosures.clone();
+        for &(alias, _) in entries.iter().filter(|it| is_member(it.0)) {
+            let mut owed = enclosures.steps.iter_mut();
+            if let Some(step) = owed.find(|it| base.rows.run(alias) == Some(it.page.run)) {
+                step.displaced.push((alias, block(base.row(alias).values)));
+            }
+        }
+        let bundle = |alias| {
+            let all = [inputs.rows, inputs.bundles];
+            let [row, bundle] = all.map(|all| all.iter().find(|it| it.0 == alias));
+            Some(bundle?.1.strip_suffix(&mark_of(row?.1))?.to_vec())
+        };
+        let bids = cut.entries.iter().map(|(alias, it)| (*alias, it.bid));
+        let bids = bids.filter(|it| it.1 != 0 && is_member(it.0) && bundle(it.0).is_some());
+        let winners = Bundle::winners(bids.filter(|_| cut.has_orders)).into_iter();
+        let usual_state = self.fleet.class().sealed_lengths().state;
+        let is_long = (enclosures.state.as_ref()).is_some_and(|it| it.1.len() > usual_state);
+        if snapshot.last_counted() == Some(header.run) {
+            enclosures.steps.push(Step {
+                page: snapshot.page().expect("a proposal has a run"),
+                season: header.season,
+                follows: base.run(),
+                after: base.last_counted(),
+                standings: Standing::pack(header.run, &entries),
+                bundles: winners.flat_map(|it| bundle(it.0)).collect(),
+                is_brief: is_long && !cut.has_orders,
+                displaced: Vec::new(),
+            });
+        }
+        SealedProposal {
+            follows: base.run(),
+            relays_down: SealedProposal::flags(&self.fleet, inputs.relays_down),
+            snapshot,
+            enclosures,
+        }
     }
 
     fn entries(&self, run: Run, rows: &[(StationId, &[u8])]) -> Vec<(StationId, SealedEntry)> {
-        let rows = rows.iter().filter(|it| self.fleet.is_rover(it.0));
+        let rows = rows.iter().filter(|it| self.sealed.is_rover(it.0));
         let read = |&(alias, row)| Some((alias, SealedEntry::from_bytes(&self.sealed, run, row)?));
         rows.filter_map(read).collect()
     }
+}
+
+fn open_parts(entries: &[(StationId, SealedEntry)]) -> Vec<(StationId, Entry)> {
+    Vec::from_iter(entries.iter().map(|(alias, it)| (*alias, it.entry)))
 }

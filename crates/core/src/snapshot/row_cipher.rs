@@ -1,5 +1,6 @@
 //! A rover's side of the fence: it seals all that it hands to relays, and opens what they bring.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -9,12 +10,14 @@ use serde::de::DeserializeOwned;
 use super::dispatches::Dispatch;
 use super::entry::{Standing, bid_field, clear};
 use super::orders;
-use super::rows::{Row, Rows, rovers};
-use super::sealed::{SealedEntry, SealedProposal, SealedState, mark_of, voters, words};
-use super::{Batch, Bundle, Entry, Proposal, Snapshot, count};
-use crate::algorithms::{Values, sealed_widths, term_field};
+use super::rows::{Rows, rovers};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, mark_of, words};
+use super::settle::{Arrears, Owed, Receipts};
+use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
+use crate::algorithms::{Values, term_field};
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
+use crate::fleet::table_history::RowLayout;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::{FieldKind, Fleet, Keys, Run, StationId};
 
@@ -25,11 +28,17 @@ const FIELDS_FIT: &str = "a fleet's class has room for its fields";
 pub(crate) struct RowCipher {
     fleet: Arc<Fleet>,
     sealed: Arc<Fleet>,
-    key: Arc<RowKey>,
-    /// The bits that each field takes in a sealed block.
-    widths: Vec<u32>,
+    own: Arc<Sealing>,
     /// The aliases by id, and the ids by alias.
     tables: Arc<[Vec<StationId>; 2]>,
+}
+
+/// How one epoch seals.
+struct Sealing {
+    key: RowKey,
+    layout: RowLayout,
+    /// The place of each of the layout's fields among the fleet's present ones.
+    places: Vec<Option<usize>>,
 }
 
 /// What a sealed message is, so that none opens as another.
@@ -40,19 +49,20 @@ enum Kind {
     Results,
 }
 
-/// Follows the run in a sealed state, which makes each differ from the last.
-type State = (Vec<Vec<u8>>, Vec<Dispatch>);
+/// The run that left it, which makes each differ from the last, its season, and then what it is for.
+type State = (Option<Run>, u32, Vec<Vec<u8>>, Vec<Dispatch>);
 
 impl RowCipher {
     /// None at a relay.
     pub fn new(fleet: &Arc<Fleet>, keys: &Keys) -> Option<RowCipher> {
-        let key = Arc::new(RowKey::new(fleet, keys)?);
+        let key = RowKey::new(fleet, keys)?;
         Some(RowCipher {
-            tables: fleet.shared(&key.id(), || Arc::new(aliases(fleet, &key))),
-            widths: sealed_widths(fleet.fields(), fleet.needs()),
+            tables: fleet.shared(&key.id(), || {
+                Arc::new(aliases(fleet, &key.of_epoch(fleet, 0)))
+            }),
+            own: Arc::new(Sealing::new(fleet, key, fleet.epoch())),
             fleet: fleet.clone(),
             sealed: fleet.sealed(),
-            key,
         })
     }
 
@@ -77,143 +87,245 @@ impl RowCipher {
         let bundle = bundle.zip(bid_field(&self.fleet)).map(|(it, field)| {
             let widest = self.widest_id();
             let padded = len_of(&(run, widest, it.with_only(widest))).next_multiple_of(BUNDLE_STEP);
-            let bytes = self.seal(Kind::Bundle, &(run, id, it), padded);
+            let bytes = self.own.seal(Kind::Bundle, &(run, id, it), padded);
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
-        let values = self.seal_values(tweak(id, Some(run), false), entry.values);
+        let values = (self.own).seal_values(tweak(self.alias(id), Some(run), false), entry.values);
         let row = SealedEntry {
             entry: Entry { values, ..*entry },
             bid: bundle.as_ref().map_or(0, |it| it.0),
+            joined: self.fleet.joined(id),
         };
         let row = row.to_bytes(&self.fleet, &self.sealed, run);
         let bundle = bundle.map(|(bid, bytes)| (bid, [&bytes[..], &mark_of(&row)].concat()));
         (row, bundle)
     }
 
-    /// The whole snapshot, for a fence that lacks it. Every holder makes the same bytes.
+    /// The whole snapshot, for a fence that has lost it or never had it. Every holder makes the same bytes.
     pub fn seal_snapshot(&self, snapshot: &Snapshot) -> Vec<u8> {
         self.shared(&snapshot.to_bytes(&self.fleet), || {
-            let seal = |id, row: Row| self.seal_values(tweak(id, snapshot.run(), true), row.values);
-            let sealed = translated(snapshot, &self.sealed, |id| self.alias(id), seal);
-            let head = (
-                snapshot.run(),
-                SealedState::Settled(self.seal_state(snapshot)),
-            );
-            let head = postcard::to_allocvec(&head).expect("plain data");
-            [head, sealed.to_bytes(&self.sealed)].concat()
+            let mut sealed = renamed(snapshot, &self.sealed, |id| self.alias(id));
+            for id in snapshot.ids().filter(|&id| has_values(snapshot, id)) {
+                let (alias, mut row) = (self.alias(id), snapshot.row(id));
+                row.values = (self.own).seal_values(tweak(alias, snapshot.run(), true), row.values);
+                sealed.rows.set(alias, row);
+            }
+            let epoch = self.fleet.epoch();
+            let enclosures = Enclosures {
+                epoch,
+                handed: snapshot.run().map(|run| Page { epoch, run }),
+                state: Some((epoch, self.sealed_state(snapshot))),
+                ..Enclosures::default()
+            };
+            let proposal = SealedProposal {
+                snapshot: sealed,
+                follows: None,
+                relays_down: Vec::new(),
+                enclosures,
+            };
+            proposal.to_bytes(&self.sealed)
         })
     }
 
-    /// The part of a snapshot that no relay can work out from its proposal.
-    pub fn seal_state(&self, snapshot: &Snapshot) -> Vec<u8> {
-        let (class, names) = (self.fleet.class(), &self.fleet.needs().states);
+    /// The part of a snapshot that no relay can work out, after the last run that changed it. None before any.
+    pub fn seal_state(&self, snapshot: &Snapshot) -> Option<(Run, Vec<u8>)> {
+        let run = snapshot.last_counted()?;
+        let member = snapshot
+            .ids()
+            .find(|&id| snapshot.rows.run(id) == Some(run))?;
+        let epoch = snapshot.row(member).name.epoch;
+        let page = postcard::to_allocvec(&Page { epoch, run }).expect("plain data");
+        Some((run, [page, self.sealed_state(snapshot)].concat()))
+    }
+
+    /// It leaves out the receipts that could never fit a proposal.
+    fn sealed_state(&self, snapshot: &Snapshot) -> Vec<u8> {
+        let (class, mut snapshot) = (self.fleet.class(), snapshot.clone());
+        let (lengths, run) = (class.sealed_lengths(), snapshot.last_counted());
+        let receipts_len = |it: &Snapshot| {
+            let receipts = it
+                .dispatches
+                .iter()
+                .map(|it| it.with_only(self.widest_id()));
+            let len = len_of(&Vec::from_iter(receipts)).next_multiple_of(RECEIPTS_STEP);
+            len * usize::from(class.order_bytes > 0)
+        };
+        for kept in [run, None] {
+            if receipts_len(&snapshot) > lengths.receipts {
+                snapshot.forget_dispatches_but(kept);
+            }
+        }
+        let padded = STATE_HEAD_LEN + class.state_bytes + receipts_len(&snapshot);
         let state = |name| snapshot.states.get(name).cloned().unwrap_or_default();
-        let state: State = (
-            names.iter().map(state).collect(),
-            snapshot.dispatches.clone(),
-        );
-        let receipts = (snapshot.dispatches.iter()).map(|it| it.with_only(self.widest_id()));
-        let receipts = len_of(&Vec::from_iter(receipts));
-        let receipts =
-            usize::from(class.order_bytes > 0) * receipts.next_multiple_of(RECEIPTS_STEP);
-        let padded = STATE_HEAD_LEN + class.state_bytes + receipts;
-        self.seal(Kind::State, &(snapshot.run(), state), padded)
+        let states = self.own.layout.states.iter().map(state).collect();
+        let state: State = (run, snapshot.season(), states, snapshot.dispatches);
+        self.own.seal(Kind::State, &state, padded)
     }
 
-    /// None if the proposal lacks its state, unless the rover's `own` snapshot is its base.
-    pub fn open_proposal(&self, bytes: &[u8], own: &Snapshot) -> Option<Proposal> {
-        let (fleet, read) = (
-            &*self.fleet,
-            SealedProposal::from_bytes(&self.fleet, &self.sealed, bytes)?,
-        );
-        let (enclosed, run) = (&read.enclosures, read.proposal.run());
-        let opened = self.shared(bytes, || self.open_rows(&read).map(Arc::new))?;
-        let (mut proposal, standings) = (opened.0.clone(), &opened.1);
-        let names = || fleet.needs().states.iter().cloned();
-        let (state, season, unsettled) = match &enclosed.state {
-            SealedState::Missing => (None, enclosed.base_season, &[][..]),
-            SealedState::Settled(bytes) => (Some(&bytes[..]), enclosed.base_season, &[][..]),
-            SealedState::Unsettled {
-                bytes,
-                season,
-                runs,
-            } => (Some(&bytes[..]), *season, &runs[..]),
-        };
-        let (mut states, dispatches) = match (state, enclosed.base) {
-            (Some([]), _) | (_, None) => Default::default(),
-            (Some(state), _) => {
-                let (_, (states, dispatches)): (Option<Run>, State) =
-                    self.open(Kind::State, state)?;
-                (names().zip(states).collect(), dispatches)
+    /// It needs nothing that the rover has held before.
+    pub fn open_proposal(&self, bytes: &[u8]) -> Option<Proposal> {
+        self.shared(bytes, || {
+            let read = SealedProposal::from_bytes(&self.fleet, bytes)?;
+            let (enclosed, run) = (&read.enclosures, read.snapshot.run()?);
+            let (mut snapshot, mut arrears) = (self.open_rows(&read), Arrears::default());
+            if let Some((epoch, bytes)) = &enclosed.state {
+                let (sealing, states) = (self.sealing(*epoch), &mut snapshot.states);
+                // A state that a relay has garbled would otherwise stop every run.
+                let state: State = sealing.open(Kind::State, bytes).unwrap_or_default();
+                states.extend(sealing.layout.states.iter().cloned().zip(state.2));
+                (arrears.season, snapshot.dispatches) = (state.1, state.3);
             }
-            (None, base) if own.page() == base => (own.states.clone(), own.dispatches.clone()),
-            (None, _) => return None,
-        };
-        states.retain(|_, _| proposal.snapshot.season() == season);
-        let state = |name| states.remove_entry(&name).unwrap_or((name, Vec::new()));
-        (proposal.snapshot.states, proposal.snapshot.dispatches) =
-            (names().map(state).collect(), dispatches);
-        proposal.owe_steps(unsettled);
-        if let Some(&last) = unsettled
-            .iter()
-            .max()
-            .filter(|_| bid_field(fleet).is_some())
-        {
-            proposal.snapshot.forget_withdrawals_of(last);
-        }
-        (proposal.snapshot).confirm(fleet, proposal.follows, standings);
-        for bytes in &enclosed.bundles {
-            let opened: Option<(Run, StationId, Bundle)> = self.open(Kind::Bundle, bytes);
-            if let Some((_, from, bundle)) = opened.filter(|it| it.0 == run) {
-                proposal.carry(from, &bundle);
+            let state = |name: &_| {
+                (
+                    Clone::clone(name),
+                    snapshot.states.remove(name).unwrap_or_default(),
+                )
+            };
+            snapshot.states = self.own.layout.states.iter().map(state).collect();
+            let mut proposal = read.proposal(&self.fleet, snapshot);
+            for step in &enclosed.steps {
+                let (receipts, owed) = self.open_step(step, &mut proposal.snapshot, run)?;
+                if step.page.run == run {
+                    (proposal.letters, proposal.notes) = (owed.letters, owed.notes);
+                    arrears.own = Some(receipts);
+                } else {
+                    arrears.earlier.push((receipts, owed));
+                }
             }
-        }
-        if enclosed.is_brief {
-            proposal.snapshot.forget_dispatches_but(proposal.follows);
-        }
-        Some(proposal)
+            arrears.forgotten = enclosed.forgotten;
+            proposal.owe(&self.fleet, arrears);
+            Some(proposal)
+        })
     }
 
-    fn open_rows(&self, read: &SealedProposal) -> Option<(Proposal, Vec<(StationId, Standing)>)> {
-        let (fleet, handed, run) = (&*self.fleet, read.enclosures.handed, read.proposal.run());
-        let mut standings = Standing::unpack(fleet, run, &read.enclosures.standings)?;
-        let mut proposal = read.proposal.clone();
-        (standings.iter_mut()).for_each(|it| it.0 = self.id_of(it.0));
-        (proposal.claims.iter_mut()).for_each(|it| it.0 = self.id_of(it.0));
-        proposal.claims.sort_unstable();
+    /// The rows that a step has written still have their memos.
+    fn open_rows(&self, read: &SealedProposal) -> Snapshot {
+        let (sealed, enclosed) = (&read.snapshot, &read.enclosures);
+        let mut snapshot = renamed(sealed, &self.fleet, |alias| self.id_of(alias));
+        let handed = |alias| (enclosed.handed).filter(|it| sealed.rows.run(alias) <= Some(it.run));
+        let epoch =
+            |alias| handed(alias).map_or_else(|| sealed.row(alias).name.epoch, |it| it.epoch);
+        let aliases = || sealed.ids().filter(|&it| has_values(sealed, it));
+        for sealed_in in BTreeSet::from_iter(aliases().map(epoch)) {
+            let sealing = self.sealing(sealed_in);
+            for alias in aliases().filter(|&it| epoch(it) == sealed_in) {
+                let (mut row, handed) = (sealed.row(alias), handed(alias).map(|it| it.run));
+                let tweak = tweak(alias, handed.or(row.name.run), handed.is_some());
+                row.values = sealing.open_values(tweak, row.values);
+                if !(enclosed.steps.iter()).any(|it| Some(it.page.run) == row.name.run) {
+                    clear(&mut row.values, self.fleet.fields(), FieldKind::Memo);
+                }
+                snapshot.rows.set(self.id_of(alias), row);
+            }
+        }
+        snapshot
+    }
+
+    /// Completes the terms of its members. If it is from before `now`, it takes their memos out of the `snapshot`.
+    fn open_step(
+        &self,
+        step: &Step,
+        snapshot: &mut Snapshot,
+        now: Run,
+    ) -> Option<(Receipts, Owed)> {
+        let (fleet, run, sealing) = (&*self.fleet, step.page.run, self.sealing(step.page.epoch));
+        let mut standings = Standing::unpack(run, &step.standings)?;
+        let mut owed = Owed {
+            run,
+            season: step.season,
+            states: sealing.layout.states.clone(),
+            ..Owed::default()
+        };
         let term = term_field(fleet.fields(), fleet.needs());
-        let open = |alias, row: Row| {
-            let (id, written) = (self.id_of(alias), row.name.run);
-            let mut values = self.open_values(
-                tweak(id, written.max(handed), written <= handed),
-                row.values,
-            );
-            if written != Some(run) {
-                clear(&mut values, fleet.fields(), FieldKind::Memo);
-            } else if let Some(term) = term.filter(|&it| values[it] != 0) {
-                let own = standings.iter().find(|it| it.0 == id);
-                values[term] = own.map_or(0, |it| it.1.commits);
+        for (station, standing) in &mut standings {
+            let (alias, id) = (*station, self.id_of(*station));
+            let mut row = snapshot.ids().contains(&id).then(|| snapshot.row(id))?;
+            let displaced = step.displaced.iter().find(|it| it.0 == alias);
+            *station = id;
+            let mut values = match displaced {
+                Some(it) => sealing.open_values(tweak(alias, Some(run), false), words(&it.1)),
+                None if row.name.run == Some(run) => row.values,
+                None => continue,
+            };
+            if let Some(term) = term.filter(|&it| values[it] != 0) {
+                values[term] = standing.commits;
             }
-            values
+            if run < now {
+                owed.members.push(id);
+                owed.inputs.extend(&values[..fleet.fields().len()]);
+                clear(&mut values, fleet.fields(), FieldKind::Memo);
+            }
+            if displaced.is_none() && values != row.values {
+                row.values = values;
+                snapshot.rows.set(id, row);
+            }
+        }
+        for bytes in &step.bundles {
+            let opened: Option<(Run, StationId, Bundle)> = sealing.open(Kind::Bundle, bytes);
+            if let Some((_, from, bundle)) = opened.filter(|it| it.0 == run) {
+                (owed.letters).extend(bundle.letters.into_iter().map(|it| (from, it)));
+                (owed.notes).extend(bundle.notes.into_iter().map(|it| (from, it)));
+            }
+        }
+        let receipts = Receipts {
+            follows: step.follows,
+            after: step.after,
+            standings: bid_field(fleet).map(|_| standings).unwrap_or_default(),
+            is_brief: step.is_brief,
         };
-        proposal.snapshot = translated(&proposal.snapshot, fleet, |it| self.id_of(it), open);
-        Some((proposal, standings))
+        Some((receipts, owed))
     }
 
     /// Results for rovers that missed them. The batch has padded each.
     pub fn seal_results(&self, batch: &Batch) -> Vec<u8> {
-        self.seal(Kind::Results, batch, 0)
+        self.own.seal(Kind::Results, batch, 0)
     }
 
     pub fn open_results(&self, bytes: &[u8]) -> Option<Batch> {
-        self.open(Kind::Results, bytes)
+        self.own.open(Kind::Results, bytes)
+    }
+
+    fn sealing(&self, epoch: u32) -> Arc<Sealing> {
+        match epoch == self.fleet.epoch() {
+            true => self.own.clone(),
+            false => Sealing::new(
+                &self.fleet,
+                self.own.key.of_epoch(&self.fleet, epoch),
+                epoch,
+            )
+            .into(),
+        }
+    }
+
+    /// A low id takes fewer bytes than a high one. Relays see every length, so each is worked out with this id for all.
+    fn widest_id(&self) -> StationId {
+        self.fleet.class().stations as StationId
+    }
+
+    /// `read` must depend on nothing but the fleet, the key and `bytes`.
+    fn shared<T: Clone + Send + Sync + 'static>(&self, bytes: &[u8], read: impl Fn() -> T) -> T {
+        self.fleet
+            .shared(&[&self.own.key.id(), bytes].concat(), read)
+    }
+}
+
+impl Sealing {
+    fn new(fleet: &Fleet, key: RowKey, epoch: u32) -> Sealing {
+        let layout = fleet.row_layout(epoch);
+        let place = |(name, _): &_| fleet.fields().iter().position(|it| it.name == *name);
+        let places = layout.fields.iter().map(place).collect();
+        Sealing {
+            key,
+            layout,
+            places,
+        }
     }
 
     fn seal_values(&self, tweak: Tweak, values: Values) -> Values {
-        let mut block = vec![0; self.fleet.class().sealed_lengths().values];
+        let mut block = vec![0; self.layout.len];
         let mut bits = BitWriter::new(&mut block);
-        for (value, &width) in values.into_iter().zip(&self.widths) {
+        for (value, &(_, width)) in values.into_iter().zip(&self.layout.fields) {
             bits.put(u64::from(value).min((1 << width) - 1), width);
         }
         bits.finish().expect(FIELDS_FIT);
@@ -221,19 +333,14 @@ impl RowCipher {
     }
 
     fn open_values(&self, tweak: Tweak, words: Values) -> Values {
-        let (words, len) = (
-            words.map(u32::to_le_bytes),
-            self.fleet.class().sealed_lengths().values,
-        );
-        let block = self.key.decipher(&tweak, &words.as_flattened()[..len]);
-        let mut bits = BitReader::new(&block);
-        let mut take = |&width| bits.take(width).expect(FIELDS_FIT) as u32;
-        core::array::from_fn(|field| self.widths.get(field).map_or(0, &mut take))
-    }
-
-    /// A low id takes fewer bytes than a high one. Relays see every length, so each is worked out with this id for all.
-    fn widest_id(&self) -> StationId {
-        self.fleet.class().stations as StationId
+        let words = words.map(u32::to_le_bytes);
+        let block = (self.key).decipher(&tweak, &words.as_flattened()[..self.layout.len]);
+        let (mut bits, mut values) = (BitReader::new(&block), Values::default());
+        for (&(_, width), place) in self.layout.fields.iter().zip(&self.places) {
+            let value = bits.take(width).expect(FIELDS_FIT) as u32;
+            place.inspect(|&it| values[it] = value);
+        }
+        values
     }
 
     fn seal(&self, kind: Kind, value: &impl Serialize, padded: usize) -> Vec<u8> {
@@ -245,66 +352,50 @@ impl RowCipher {
     fn open<T: DeserializeOwned>(&self, kind: Kind, bytes: &[u8]) -> Option<T> {
         postcard::from_bytes(&self.key.open(kind as u64, bytes)?).ok()
     }
-
-    /// `read` must depend on nothing but the fleet, the key and `bytes`.
-    fn shared<T: Clone + Send + Sync + 'static>(&self, bytes: &[u8], read: impl Fn() -> T) -> T {
-        self.fleet.shared(&[&self.key.id(), bytes].concat(), read)
-    }
-}
-
-fn len_of(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("plain data")
 }
 
 type Tweak = [u8; 7];
 
 /// A row of a snapshot that is handed in gets another tweak than its entry had. Otherwise the one row that had
 /// changed since would show whose memo was cleared.
-fn tweak(id: StationId, run: Option<Run>, is_handed: bool) -> Tweak {
-    let ([a, b], [c, d, e, f]) = (id.to_le_bytes(), (count(run) as u32).to_le_bytes());
+fn tweak(alias: StationId, run: Option<Run>, is_handed: bool) -> Tweak {
+    let ([a, b], [c, d, e, f]) = (alias.to_le_bytes(), (count(run) as u32).to_le_bytes());
     [a, b, c, d, e, f, is_handed.into()]
 }
 
-/// A keyed shuffle of each group of rovers whose votes count alike, so a quorum of aliases is one of ids.
-fn aliases(fleet: &Fleet, key: &RowKey) -> [Vec<StationId>; 2] {
-    let mut ids = Vec::from_iter(voters(fleet));
-    let membership = |id: StationId| {
-        fleet.link().rovers[usize::from(id)]
-            .as_ref()
-            .map(|it| (it.since, it.gap))
-    };
-    ids.sort_by_key(|&id| membership(id));
-    // A microcontroller has no room for every rover's whole lot.
-    let start = |id| key.lot(id).first_chunk::<3>().copied();
-    let mut shuffled = Vec::from_iter(ids.iter().map(|&id| (id, start(id))));
-    shuffled.sort_unstable_by(|a, b| {
-        let order = (membership(a.0), a.1).cmp(&(membership(b.0), b.1));
-        order.then_with(|| key.lot(a.0).cmp(&key.lot(b.0)))
-    });
+/// A shuffle of each of the fleet's groups, by the `first` of its keys.
+fn aliases(fleet: &Fleet, first: &RowKey) -> [Vec<StationId>; 2] {
     let mut tables = [(); 2].map(|()| Vec::from_iter(0..fleet.class().stations as StationId));
-    for (id, (alias, _)) in ids.into_iter().zip(shuffled) {
-        (tables[0][usize::from(id)], tables[1][usize::from(alias)]) = (alias, id);
+    for group in fleet.table_history().groups(fleet.link()) {
+        let ids = || group.iter().cloned().flatten();
+        // A microcontroller has no room for every rover's whole lot.
+        let mut shuffled =
+            Vec::from_iter(ids().map(|id| (id, first.lot(id).first_chunk::<3>().copied())));
+        shuffled.sort_unstable_by(|a, b| {
+            a.1.cmp(&b.1)
+                .then_with(|| first.lot(a.0).cmp(&first.lot(b.0)))
+        });
+        for (id, (alias, _)) in ids().zip(shuffled) {
+            (tables[0][usize::from(id)], tables[1][usize::from(alias)]) = (alias, id);
+        }
     }
     tables
 }
 
-/// `snapshot` with no state, and with the rows of `fleet`: each under another id, and with other `values`.
-fn translated(
-    snapshot: &Snapshot,
-    fleet: &Fleet,
-    renamed: impl Fn(StationId) -> StationId,
-    values: impl Fn(StationId, Row) -> Values,
-) -> Snapshot {
+fn has_values(snapshot: &Snapshot, id: StationId) -> bool {
+    snapshot.rows.run(id).is_some() || snapshot.row(id).values != Values::default()
+}
+
+/// `snapshot` with no state and no values, and with the rows of `fleet`, each under another id.
+fn renamed(snapshot: &Snapshot, fleet: &Fleet, name: impl Fn(StationId) -> StationId) -> Snapshot {
     let (strays, mut copy) = (snapshot.rows.strays(fleet), snapshot.clone());
     (copy.states, copy.dispatches) = Default::default();
-    (copy.handovers.iter_mut()).for_each(|it| it.id = renamed(it.id));
+    (copy.handovers.iter_mut()).for_each(|it| it.id = name(it.id));
     copy.rows = Rows::new(fleet, &strays);
     for id in rovers(fleet).chain(strays) {
         let mut row = snapshot.row(id);
-        if row.name.run.is_some() || row.values != Values::default() {
-            row.values = values(id, row);
-        }
-        copy.rows.set(renamed(id), row);
+        row.values = Values::default();
+        copy.rows.set(name(id), row);
     }
     copy
 }

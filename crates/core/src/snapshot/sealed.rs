@@ -3,16 +3,20 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Standing, has_values};
-use super::{Caveat, Entry, Page, Proposal};
+use super::grid::Grid;
+use super::rows::{RUN_COLUMNS, Rows, rovers};
+use super::{Caveat, Entry, Page, Proposal, Snapshot};
 use crate::algorithms::{BID_BITS, Values};
 use crate::fleet::lengths::sealed::OPEN_BITS;
-use crate::wire::bits::{BitReader, BitWriter};
+use crate::fleet::table_history::ranges;
+use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::wire::column;
-use crate::{Fleet, Run, StationId};
+use crate::{Fleet, MAX_FIELDS, Run, StationId};
 
 /// An entry whose values are sealed. The rest is open, since the rules for rows need it.
 #[derive(Clone, Copy)]
@@ -20,77 +24,103 @@ pub(super) struct SealedEntry {
     pub entry: Entry,
     /// 0 if the rover has no orders.
     pub bid: u32,
+    /// The epoch in which its hardware joined, if it claims as a newcomer. An alias does not show that.
+    pub joined: u32,
 }
 
-/// A proposal whose rows are sealed, and which has no state, letter or dispatch.
+/// A proposal whose rows are sealed. Its bytes read in any later epoch.
+#[derive(Clone)]
 pub(super) struct SealedProposal {
-    pub proposal: Proposal,
+    /// With no state or dispatch.
+    pub snapshot: Snapshot,
+    pub follows: Option<Run>,
+    /// A bit for each station of the fence.
+    pub relays_down: Vec<u8>,
     pub enclosures: Enclosures,
 }
 
-/// What rovers need to complete a [`SealedProposal`].
-#[derive(Clone, Serialize, Deserialize)]
+/// What rovers work out the states and dispatches from: the last that one has handed in, and each step since.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Enclosures {
-    /// The snapshot that it was laid on, and that snapshot's season.
-    pub base: Option<Page>,
-    pub base_season: u32,
-    /// The rows up to this run came in a snapshot, and the later ones in entries.
-    pub handed: Option<Run>,
-    /// That of the base.
-    pub state: SealedState,
+    /// That of the proposal, or of the rover that handed the snapshot in.
+    pub epoch: u32,
+    /// The rows up to this run came in a snapshot, sealed in this epoch. The later ones came in entries.
+    pub handed: Option<Page>,
+    /// After the epoch in which it was sealed. None stands for the default ones.
+    pub state: Option<(u32, Vec<u8>)>,
+    /// The state lacks what the runs up to this one did with orders.
+    pub forgotten: Option<Run>,
+    /// Oldest first. The last is the proposal's own, if that has members.
+    pub steps: Vec<Step>,
+}
+
+/// A run that had members. They are the rows that it wrote.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Step {
+    pub page: Page,
+    pub season: u32,
+    /// The run that it built on, and the last one before it that had members.
+    pub follows: Option<Run>,
+    pub after: Option<Run>,
+    /// A column of each entrant's [`Standing`].
+    pub standings: Vec<u8>,
     /// Sealed, from the greatest bid down.
     pub bundles: Vec<Vec<u8>>,
     /// Whether all but the newest receipts are to be dropped, for room.
     pub is_brief: bool,
-    /// A column of each entrant's [`Standing`].
-    pub standings: Vec<u8>,
+    /// Those of its rows that a later run has written over.
+    pub displaced: Vec<(StationId, Vec<u8>)>,
 }
 
-/// A snapshot's states and dispatches. No bytes stand for the default ones.
-#[derive(Clone, Default, PartialEq, Hash, Serialize, Deserialize)]
-pub(super) enum SealedState {
-    /// Only a holder of the snapshot can open a proposal on it.
-    #[default]
-    Missing,
-    Settled(Vec<u8>),
-    /// It is of this `season`, and lacks the steps of these `runs`, whose members the snapshot still has.
-    Unsettled {
-        bytes: Vec<u8>,
-        season: u32,
-        runs: Vec<Run>,
-    },
+impl Enclosures {
+    /// Takes a state in place of the steps up to the one that left it, if that is among them.
+    pub fn take_state(&mut self, bytes: &[u8]) {
+        if let Ok((page, state)) = postcard::take_from_bytes::<Page>(bytes)
+            && let Some(place) = self.steps.iter().position(|it| it.page == page)
+        {
+            self.steps.drain(..=place);
+            self.state = Some((self.epoch, state.to_vec()));
+            self.forgotten.take_if(|&mut it| it <= page.run);
+        }
+    }
+
+    pub fn forget_steps(&mut self) {
+        self.forgotten = self.steps.drain(..).map(|it| it.page.run).max();
+    }
+
+    /// Returns whether any step had some.
+    pub fn forget_orders(&mut self) -> bool {
+        let step = self.steps.iter_mut().find(|it| !it.bundles.is_empty());
+        let run = step.map(|it| (it.bundles.clear(), it.page.run).1);
+        self.forgotten = self.forgotten.max(run);
+        run.is_some()
+    }
 }
 
 impl Standing {
-    pub fn pack(fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<u8> {
-        let mut numbers = vec![0; fleet.class().stations];
-        for (id, entry) in entries {
+    pub fn pack(run: Run, entries: &[(StationId, Entry)]) -> Vec<u8> {
+        let mut numbers = vec![0; entries.last().map_or(0, |it| usize::from(it.0) + 1)];
+        for (alias, entry) in entries {
             let lag = (entry.committed).map_or(0, |it| (run - it).min(1 << 30) as u32);
-            numbers[usize::from(*id)] = 1 + (lag << 1 | u32::from(entry.claim.is_none()));
+            numbers[usize::from(*alias)] = 1 + (lag << 1 | u32::from(entry.claim.is_none()));
         }
-        let numbers = Vec::from_iter(voters(fleet).map(|id| numbers[usize::from(id)]));
-        written(column::max_len(numbers.len()), |bits| {
-            column::write(bits, &numbers)
+        written(3 + column::max_len(numbers.len()), |bits| {
+            bits.put(numbers.len() as u64, StationId::BITS);
+            column::write_ranked(bits, &numbers);
         })
     }
 
-    pub fn unpack(fleet: &Fleet, run: Run, bytes: &[u8]) -> Option<Vec<(StationId, Standing)>> {
-        let numbers = column::read(&mut BitReader::new(bytes), fleet.rovers()).ok()?;
-        let standing = |(id, number): (StationId, u32)| {
+    pub fn unpack(run: Run, bytes: &[u8]) -> Option<Vec<(StationId, Standing)>> {
+        let bits = &mut BitReader::new(bytes);
+        let len = bits.take(StationId::BITS).ok()? as usize;
+        let standing = |(alias, number): (StationId, u32)| {
             let number = Run::from(number.checked_sub(1)?);
             let committed = run.checked_sub(number >> 1).filter(|&it| it < run);
-            let is_owner = number & 1 == 1;
-            Some((
-                id,
-                Standing {
-                    commits: super::count(committed) as u32,
-                    is_owner,
-                },
-            ))
+            let (commits, is_owner) = (super::count(committed) as u32, number & 1 == 1);
+            Some((alias, Standing { commits, is_owner }))
         };
-        let mut standings = Vec::with_capacity(numbers.len());
-        standings.extend(voters(fleet).zip(numbers).filter_map(standing));
-        Some(standings)
+        let numbers = (0..).zip(column::read_ranked(bits, len).ok()?);
+        Some(numbers.filter_map(standing).collect())
     }
 }
 
@@ -99,20 +129,26 @@ impl SealedEntry {
     pub fn to_bytes(mut self, fleet: &Fleet, sealed: &Fleet, run: Run) -> Vec<u8> {
         let least = fleet.class().sealed_lengths().longest_row;
         let longest = fleet.timetable().map_or(least, |it| it.load().longest_row);
-        let room = OPEN_BITS + 8 * (longest - least);
+        let age = u64::from(fleet.epoch() - self.joined);
+        let age_bits = number_len(age, u32::BITS) * u32::from(is_newcomer(&self.entry));
+        let room = OPEN_BITS + 8 * (longest - least) - age_bits as usize;
         self.entry
             .shorten_claim(|it| it.full_bits(&[], run) <= room);
         if matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
             (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
         }
         self.entry.shorten_lags(&[], run, room);
+        let entry = self.entry.fitted(&[], run, room);
         written(longest, |bits| {
-            self.entry.write_within(&[], run, room, bits);
-            if has_values(self.entry.claim) {
-                let values = self.entry.values.into_iter().zip(sealed.fields());
+            entry.write_whole(&[], run, bits);
+            if is_newcomer(&entry) {
+                bits.put_number(age, u32::BITS);
+            }
+            if has_values(entry.claim) {
+                let values = entry.values.into_iter().zip(sealed.fields());
                 values.for_each(|(value, field)| bits.put(value.into(), field.bits));
                 bits.put(self.bid.into(), BID_BITS * u32::from(self.bid != 0));
-            } else if let Some(Caveat::Behind(runs @ 1..)) = self.entry.caveat {
+            } else if let Some(Caveat::Behind(runs @ 1..)) = entry.caveat {
                 bits.put(runs.into(), u16::BITS);
             }
         })
@@ -121,6 +157,8 @@ impl SealedEntry {
     pub fn from_bytes(sealed: &Fleet, run: Run, bytes: &[u8]) -> Option<Self> {
         let bits = &mut BitReader::new(bytes);
         let mut entry = Entry::read(&[], run, bits).ok()?;
+        let age = is_newcomer(&entry).then(|| bits.take_number(u32::BITS));
+        let joined = (sealed.epoch()).checked_sub(age.unwrap_or(Ok(0)).ok()? as u32)?;
         if has_values(entry.claim) {
             for (value, field) in entry.values.iter_mut().zip(sealed.fields()) {
                 *value = bits.take(field.bits).ok()? as u32;
@@ -137,35 +175,114 @@ impl SealedEntry {
             *runs = last_number(u16::BITS)? as u16;
         }
         let bid = last_number(BID_BITS)? as u32;
-        Some(SealedEntry { entry, bid })
+        Some(SealedEntry { entry, bid, joined })
+    }
+}
+
+fn is_newcomer(entry: &Entry) -> bool {
+    entry.claim.is_some_and(|it| it.is_newcomer)
+}
+
+/// The ids that have rows, the number of their columns, and one more than the greatest [`count`](super::count)
+/// of a run in them.
+type Shape = (Vec<Range<StationId>>, usize, u32);
+
+/// Turns a run in a row into its age, or back. Ages count from the newest row, so a run with no entries
+/// lengthens none.
+fn aged(column: usize, top: u32, number: u32) -> u32 {
+    match column < RUN_COLUMNS && number > 0 {
+        true => top.wrapping_sub(number),
+        false => number,
     }
 }
 
 impl SealedProposal {
     pub fn to_bytes(&self, sealed: &Fleet) -> Vec<u8> {
-        let enclosures = postcard::to_allocvec(&self.enclosures).expect("plain data");
-        [enclosures, self.proposal.to_bytes(sealed)].concat()
+        let grid = &self.snapshot.rows.0;
+        let mut ids = Vec::from_iter(rovers(sealed).chain(self.snapshot.rows.strays(sealed)));
+        ids.sort_unstable();
+        let numbers = |column| ids.iter().map(move |&id| grid.get(id.into(), column));
+        let top = (0..RUN_COLUMNS)
+            .flat_map(numbers)
+            .max()
+            .unwrap_or(0)
+            .wrapping_add(1);
+        let shape: Shape = (ranges(ids.iter().copied()), grid.columns(), top);
+        let more = (self.follows, &self.relays_down, &self.enclosures, shape);
+        let columns = written(grid.columns() * (1 + column::max_len(ids.len())), |bits| {
+            for column in 0..grid.columns() {
+                let numbers = numbers(column).map(|it| aged(column, top, it));
+                column::write_ranked(bits, &Vec::from_iter(numbers));
+            }
+        });
+        [self.snapshot.pack_head(sealed, &more), columns].concat()
     }
 
-    pub fn from_bytes(fleet: &Fleet, sealed: &Fleet, bytes: &[u8]) -> Option<Arc<Self>> {
+    /// No bytes stand for the snapshot before any run. Those after its own are ignored.
+    pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Arc<Self>> {
         fleet.shared(bytes, || {
-            let (enclosures, rest) = postcard::take_from_bytes(bytes).ok()?;
-            let proposal = Proposal::from_bytes(sealed, rest)?;
-            Some(Arc::new(SealedProposal {
-                proposal,
-                enclosures,
-            }))
+            SealedProposal::read(&fleet.sealed(), bytes).map(Arc::new)
         })
     }
+
+    fn read(sealed: &Fleet, bytes: &[u8]) -> Option<Self> {
+        let (mut snapshot, (follows, relays_down, enclosures, shape), rest) = match bytes {
+            [] => Default::default(),
+            _ => Snapshot::unpack_head::<(_, _, Enclosures, Shape)>(sealed, bytes)?,
+        };
+        let (ids, width, top) = shape;
+        let least = Rows::new(sealed, &[]).0;
+        (width <= least.columns() + MAX_FIELDS).then_some(())?;
+        (bytes.is_empty() || sealed.opens_rows_of(enclosures.epoch)).then_some(())?;
+        let rows = ids
+            .iter()
+            .map(|it| it.end.into())
+            .fold(least.rows(), usize::max);
+        let (mut grid, bits) = (
+            Grid::new(rows, width.max(least.columns())),
+            &mut BitReader::new(rest),
+        );
+        for column in 0..width {
+            let numbers = column::read_ranked(bits, ids.iter().map(Range::len).sum()).ok()?;
+            for (id, number) in ids.iter().cloned().flatten().zip(numbers) {
+                grid.set(id.into(), column, aged(column, top, number));
+            }
+        }
+        snapshot.rows = Rows(grid.into());
+        Some(SealedProposal {
+            snapshot,
+            follows,
+            relays_down,
+            enclosures,
+        })
+    }
+
+    /// These ascending `ids` as [`Self::relays_down`] has them.
+    pub fn flags(fleet: &Fleet, ids: &[StationId]) -> Vec<u8> {
+        let mut flags = vec![0; fixed_ids(fleet).count().div_ceil(8)];
+        for (place, id) in fixed_ids(fleet).enumerate() {
+            flags[place / 8] |= u8::from(ids.binary_search(&id).is_ok()) << (place % 8);
+        }
+        flags
+    }
+
+    /// The proposal that has this form of its `snapshot`, and no orders yet.
+    pub fn proposal(&self, fleet: &Fleet, snapshot: Snapshot) -> Proposal {
+        let is_down = |place: usize| {
+            (self.relays_down.get(place / 8)).is_some_and(|it| it >> (place % 8) & 1 == 1)
+        };
+        let down = fixed_ids(fleet).enumerate().filter(|it| is_down(it.0));
+        Proposal::of(snapshot, self.follows, down.map(|it| it.1).collect())
+    }
+}
+
+fn fixed_ids(fleet: &Fleet) -> impl Iterator<Item = StationId> {
+    (0..fleet.class().stations as StationId).filter(|&id| fleet.index_of(id).is_some())
 }
 
 /// Follows a sealed bundle to the acceptors, and ties it to its `row`. A copy of its sender has another.
 pub(super) fn mark_of(row: &[u8]) -> [u8; 4] {
     (super::hash(&row) as u32).to_le_bytes()
-}
-
-pub(super) fn voters(fleet: &Fleet) -> impl Iterator<Item = StationId> {
-    (0..fleet.class().stations as StationId).filter(|&id| fleet.is_rover(id))
 }
 
 /// The bytes that `write` fills, of at `most` so many.
@@ -185,4 +302,11 @@ pub(super) fn words(block: &[u8]) -> Values {
         *word = (bytes.iter()).rfold(0, |word, &byte| word << 8 | u32::from(byte));
     }
     words
+}
+
+/// The reverse, less the zeros at its end.
+pub(super) fn block(words: Values) -> Vec<u8> {
+    let mut bytes = words.map(u32::to_le_bytes).concat();
+    bytes.truncate(bytes.iter().rposition(|&it| it != 0).map_or(0, |it| it + 1));
+    bytes
 }

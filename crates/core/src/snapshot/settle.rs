@@ -1,43 +1,153 @@
 //! What follows from a proposal.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::entry::{Standing, bid_field};
+use super::orders::{Letter, Note};
 use super::rows::rovers;
 use super::{Proposal, Snapshot};
-use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, shown};
-use crate::{Decision, Fleet, Member, Run, ScheduleKind};
+use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, places, rearranged, shown};
+use crate::{Decision, Field, Fleet, Member, Run, ScheduleKind, StationId};
 
-/// Names the list of the runs whose steps a proposal's states lack. It lies among them, so it is saved with them.
+/// Names a proposal's [`Arrears`]. They lie among its states, so they are saved with them.
+const ARREARS: &str = "\0arrears";
+
+/// In a proposal that release 0.14.0 has saved, this names runs whose steps are owed and whose rows are whole.
 const UNSETTLED: &str = "\0unsettled";
 
+/// What relays could not do to a proposal's states and dispatches, and settling it does first.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Arrears {
+    /// That of the states.
+    pub season: u32,
+    /// The dispatches lack what the runs up to this one did.
+    pub forgotten: Option<Run>,
+    /// The runs since, oldest first. No rover that settled them has handed in what they left.
+    pub earlier: Vec<(Receipts, Owed)>,
+    /// None if the proposal has no members.
+    pub own: Option<Receipts>,
+}
+
+/// What a run's entries say of orders.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Receipts {
+    /// The run that it built on, and the last one before it that had members.
+    pub follows: Option<Run>,
+    pub after: Option<Run>,
+    pub standings: Vec<(StationId, Standing)>,
+    /// Whether all but the newest receipts are to be dropped, for room.
+    pub is_brief: bool,
+}
+
+/// The rest of an earlier run.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Owed {
+    pub run: Run,
+    pub season: u32,
+    /// The algorithms that had a state in its epoch.
+    pub states: Vec<String>,
+    pub members: Vec<StationId>,
+    /// Theirs, one after another.
+    pub inputs: Vec<u32>,
+    pub letters: Vec<(StationId, Letter)>,
+    pub notes: Vec<(StationId, Note)>,
+}
+
+type Carried<'a> = (&'a [(StationId, Letter)], &'a [(StationId, Note)]);
+
 impl Proposal {
-    /// Has the steps of these earlier `runs` taken first. Their members' rows must be as they left them.
-    pub(super) fn owe_steps(&mut self, runs: &[Run]) {
-        if !runs.is_empty() {
-            let runs = runs.iter().flat_map(|it| it.to_le_bytes());
-            self.snapshot
-                .states
-                .insert(UNSETTLED.into(), runs.collect());
-        }
+    pub(super) fn owe(&mut self, fleet: &Fleet, arrears: Arrears) {
+        let bytes = postcard::to_allocvec(&(fleet.fields(), arrears)).expect("plain data");
+        self.snapshot.states.insert(ARREARS.into(), bytes);
     }
 
     /// The snapshot that the proposal leaves, and its decision. If the algorithm fails there is none: the
     /// rows stand, but no state changes and no order is carried.
     pub fn settle(&self, fleet: &Fleet) -> (Snapshot, Option<Decision>) {
-        let (mut snapshot, run) = (self.snapshot.clone(), self.run());
+        let mut snapshot = self.snapshot.clone();
         let unsettled = snapshot.states.remove(UNSETTLED).unwrap_or_default();
         for &run in unsettled.as_chunks().0 {
-            let mut context = RunContext::default();
-            if (snapshot.evaluate(fleet, Some(Run::from_le_bytes(run)), &mut context)).is_some() {
-                snapshot.states = context.states;
+            snapshot.step(fleet, Run::from_le_bytes(run), None, (&[], &[]));
+        }
+        let arrears = snapshot.states.remove(ARREARS);
+        if let Some((fields, arrears)) =
+            arrears.and_then(|it| postcard::from_bytes::<(Vec<_>, _)>(&it).ok())
+        {
+            snapshot.catch_up(fleet, &fields, arrears);
+        }
+        let mut decision = snapshot.step(
+            fleet,
+            self.run(),
+            self.follows,
+            (&self.letters, &self.notes),
+        );
+        if let Some(Value::Object(result)) = decision.as_mut().map(|it| &mut it.result)
+            && fleet.class().schedule == ScheduleKind::Cells
+        {
+            result.insert(RELAYS_DOWN.into(), json!(self.relays_down));
+        }
+        (snapshot, decision)
+    }
+}
+
+impl Snapshot {
+    /// The inputs of the `arrears` are of these `fields`.
+    fn catch_up(&mut self, fleet: &Fleet, fields: &[Field], arrears: Arrears) {
+        let (mut season, places) = (arrears.season, places(fields, fleet.fields()));
+        let mut begin = |snapshot: &mut Snapshot, next, receipts: Option<&Receipts>| {
+            if core::mem::replace(&mut season, next) != next {
+                snapshot.states.values_mut().for_each(Vec::clear);
             }
+            if let Some(it) = receipts {
+                snapshot.confirm(fleet, it.after, &it.standings);
+                it.is_brief
+                    .then(|| snapshot.forget_dispatches_but(it.after));
+            }
+        };
+        if let Some(run) = arrears.forgotten.filter(|_| bid_field(fleet).is_some()) {
+            self.forget_orders_of(run);
         }
-        for &(author, note) in &self.notes {
-            snapshot.take_note(fleet, author, note, run);
+        for it in arrears.earlier.iter().map(|it| &it.0).chain(&arrears.own) {
+            self.note_idle(fleet, it.after, it.follows);
         }
-        let shown = self.letters.iter().map(|(from, it)| {
+        for (receipts, owed) in &arrears.earlier {
+            begin(self, owed.season, Some(receipts));
+            let rows = self.rows.clone();
+            for (&id, input) in owed.members.iter().zip(owed.inputs.chunks(fields.len())) {
+                let mut row = rows.get(id);
+                (row.name.run, row.values) = (Some(owed.run), rearranged(input, &places));
+                self.rows.set(id, row);
+            }
+            self.step(
+                fleet,
+                owed.run,
+                receipts.follows,
+                (&owed.letters, &owed.notes),
+            );
+            self.rows = rows;
+            let added = (self.states.iter_mut()).filter(|it| !owed.states.contains(it.0));
+            added.for_each(|it| it.1.clear());
+        }
+        begin(self, self.season(), arrears.own.as_ref());
+    }
+
+    /// Takes the step of `run`, whose members are the rows that it wrote. With none it changes nothing.
+    fn step(
+        &mut self,
+        fleet: &Fleet,
+        run: Run,
+        follows: Option<Run>,
+        (letters, notes): Carried,
+    ) -> Option<Decision> {
+        let letters = Vec::from_iter(letters.iter().filter(|it| self.admits(it.0, &it.1)));
+        for &(author, note) in notes {
+            self.take_note(fleet, author, note, run);
+        }
+        let shown = letters.iter().map(|(from, it)| {
             let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given.run, it.last_run);
             let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run});
             if it.given.place > 0 {
@@ -46,30 +156,23 @@ impl Proposal {
             order
         });
         let mut context = RunContext {
-            follows: self.follows,
+            follows,
             orders: shown.collect(),
             ..RunContext::default()
         };
-        let Some(mut decision) = snapshot.evaluate(fleet, Some(run), &mut context) else {
-            return (snapshot, None);
-        };
-        if let Value::Object(result) = &mut decision.result
-            && fleet.class().schedule == ScheduleKind::Cells
-        {
-            result.insert(RELAYS_DOWN.into(), json!(self.relays_down));
+        let decision = self.evaluate(fleet, Some(run), &mut context)?;
+        if self.ids().any(|id| self.rows.run(id) == Some(run)) {
+            // An algorithm that a later epoch added had no part in this run.
+            for (name, state) in &mut self.states {
+                *state = context.states.remove(name).unwrap_or_default();
+            }
         }
-        // An algorithm that a later epoch added had no part in this run.
-        for (name, state) in &mut snapshot.states {
-            *state = context.states.remove(name).unwrap_or_default();
+        for (from, letter) in letters {
+            self.dispatch(*from, letter, run);
         }
-        for (from, letter) in &self.letters {
-            snapshot.dispatch(*from, letter, run);
-        }
-        (snapshot, Some(decision))
+        Some(decision)
     }
-}
 
-impl Snapshot {
     /// Takes about as long as settling a proposal, for a station that has none: the time that it
     /// spends must not show whether it commits.
     pub fn rehearse(&self, fleet: &Fleet) {

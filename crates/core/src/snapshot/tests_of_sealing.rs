@@ -1,5 +1,7 @@
 use alloc::sync::Arc;
 
+use rand::prelude::*;
+
 use super::claim::{Basis, Claim};
 use super::dispatches::{Dispatch, Stage};
 use super::entry::bid_field;
@@ -7,8 +9,11 @@ use super::orders::{Item, Letter};
 use super::rows::{Name, RowSalt};
 use super::*;
 use crate::algorithms::Values;
+use crate::chain::{Disk, Entrant, Membership};
 use crate::wire::mix::mix;
-use crate::{Catalog, Class, Decision, Keys, OrderId, Role};
+use crate::{Catalog, Class, Decision, Keys, OrderId, Role, TableHistory, operator_secret};
+
+const SECRET: [u8; 32] = [1; 32];
 
 /// Rovers that hand a replica their entries, beside a drafter who reads them all.
 struct Table {
@@ -17,89 +22,142 @@ struct Table {
     replica: Replica,
     snapshot: Snapshot,
     run: Run,
-    /// Each rover's last commit, and its term.
-    rovers: Vec<(Option<Run>, u32)>,
-    has_lost_stores: bool,
-    /// The longest proposal.
-    most: usize,
+    /// What each rover's last commit left it with, and its term.
+    rovers: Vec<(Option<Arc<Snapshot>>, u32)>,
+    /// Whether no state reaches the replica.
+    loses_states: bool,
+    /// The length of a proposal.
+    len: usize,
     /// Picks every value and order.
     secret: u64,
     /// All that the replica has been given, or has made.
     seen: Vec<Vec<u8>>,
 }
 
+/// Station 0 alone has the vote, as a fixed station.
+fn fleet(epoch: u32, roles: Vec<Role>, names: &[&str]) -> Arc<Fleet> {
+    let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
+    let algorithm = Catalog::default().resolve(&names).unwrap();
+    let mut class = Class::new(roles.len(), roles.len() / 2, 1, 2);
+    class.fit(&*algorithm);
+    class.period_s = 86_400;
+    let fleet = Fleet::new(class, epoch, roles, algorithm).unwrap();
+    let link = fleet.link().clone().fenced([0].into_iter());
+    fleet.in_epoch(link)
+}
+
+fn usual_len(fleet: &Fleet) -> usize {
+    crate::fence::timetable::Load::of(fleet.class()).longest_proposal()
+}
+
 impl Table {
     fn new(rovers: usize, names: &[&str], secret: u64) -> Table {
-        let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
-        let algorithm = Catalog::default().resolve(&names).unwrap();
-        let mut class = Class::new(rovers, rovers / 2, 1, 2);
-        class.fit(&*algorithm);
-        class.period_s = 86_400;
-        let fleet = Fleet::new(class, 0, vec![Role::Rover; rovers], algorithm).unwrap();
+        let fleet = fleet(0, vec![Role::Rover; rovers], names);
         Table {
-            row_cipher: RowCipher::new(&fleet, &Keys::new(&[1; 32], 0)).unwrap(),
+            row_cipher: RowCipher::new(&fleet, &Keys::new(&SECRET, 0)).unwrap(),
             replica: Replica::new(fleet.clone()),
             snapshot: Snapshot::new(&fleet),
             run: 0,
-            most: fleet.class().sealed_lengths().proposal * 5 / 4,
+            len: usual_len(&fleet),
             rovers: vec![(None, 0); rovers],
-            has_lost_stores: false,
+            loses_states: false,
             seen: Vec::new(),
             fleet,
             secret,
         }
     }
 
+    /// Begins the next epoch. The replica keeps its bytes, and no rover does anything.
+    fn change(&mut self, roles: Vec<Role>, names: &[&str], is_new_season: bool) {
+        let (last, operator) = (self.fleet.clone(), operator_secret(&SECRET));
+        let next = fleet(last.epoch() + 1, roles, names);
+        let mut link = next.link().clone();
+        (link.floor, link.season) = (last.link().floor, last.season() + u32::from(is_new_season));
+        link.fixed = vec![(0, Membership::default())];
+        let next = next.in_epoch(link);
+        let history = TableHistory::after(&last, &next, [&operator; 2]);
+        let keys = Keys::new(&[next.epoch() as u8 + 1; 32], 0).under(&operator);
+        let keys = keys.with_row_key(&operator, &history);
+        self.fleet = next.with_table_history(history);
+        self.row_cipher = RowCipher::new(&self.fleet, &keys).unwrap();
+        self.replica = Replica::from_bytes(self.fleet.clone(), self.replica.bytes()).unwrap();
+        let adopted = |it: &Snapshot| it.clone().adopted(last.fields(), &self.fleet);
+        self.snapshot = adopted(&self.snapshot);
+        (self.rovers.iter_mut().flat_map(|it| &mut it.0)).for_each(|it| *it = adopted(it).into());
+        self.rovers.resize(self.fleet.class().stations, (None, 0));
+        self.len = self.len.max(usual_len(&self.fleet));
+    }
+
+    /// The replica has only what a rover hands in.
+    fn hand_in(&mut self) {
+        let bytes = self.row_cipher.seal_snapshot(&self.snapshot);
+        self.replica = Replica::from_bytes(self.fleet.clone(), &bytes).unwrap();
+    }
+
     fn entry(&self, id: StationId) -> (Entry, Option<Bundle>) {
-        let ((committed, term), run) = (self.rovers[usize::from(id)], self.run);
-        let (draw, mut values) = (mix(mix(self.secret, run), id.into()), Values::default());
-        let tally = draw as u32 >> (self.secret * 24);
-        values[..3].copy_from_slice(&[tally, 64 + (draw >> 58) as u32, term]);
-        if let Some(site) = self.fleet.fields().iter().position(|it| it.name == "site") {
-            values[site] = 1 + draw as u32 % 9;
-        }
+        let ((own, term), run) = (&self.rovers[usize::from(id)], self.run);
+        let committed = own.as_ref().and_then(|it| it.run());
+        let draw = mix(mix(self.secret, run), id.into());
+        let value = |name: &str| match name {
+            "tally" => draw as u32 >> (self.secret % 2 * 24),
+            "priority" => 64 + (draw >> 58) as u32,
+            "term" => *term,
+            "site" | "vote" => 1 + draw as u32 % 9,
+            _ => 0,
+        };
+        let mut values = Values::default();
+        (values.iter_mut().zip(self.fleet.fields())).for_each(|(it, of)| *it = value(&of.name));
         let letter = Letter {
             id: OrderId::of_key(&format!("{draw}")),
             given: Default::default(),
             last_run: None,
             to: Some((draw % self.rovers.len() as u64) as StationId),
-            text: "go".repeat(1 + self.secret as usize),
+            text: "go".repeat(1 + self.secret as usize % 2),
         };
-        let field = bid_field(&self.fleet).filter(|_| Run::from(id) % 20 == run % 20);
+        let every = Run::max(20, self.rovers.len() as Run / 2);
+        let field = bid_field(&self.fleet).filter(|_| Run::from(id) % every == run % every);
         let bundle = field
             .and_then(|_| Bundle::fill(&self.fleet, [(run, Item::Letter(&letter))].into_iter()));
         if let Some((field, bundle)) = field.zip(bundle.as_ref()) {
             values[field] = bundle.bid(&self.fleet, run);
         }
         let claim = (run % 120 == 0 || committed != self.snapshot.run()).then_some(Claim {
-            is_early: false,
-            gives_way: false,
             salt: mix(run, id.into()) as u16,
-            is_newcomer: false,
             basis: Some(Basis {
                 owned: 1,
                 ..Basis::default()
             }),
+            ..Claim::default()
         });
-        let snapshot = committed.map(|run| Version {
-            is_current: true,
-            run,
-        });
-        (
-            Entry {
-                claim,
-                committed,
-                snapshot,
-                caveat: (self.has_lost_stores && snapshot.is_none()).then_some(Caveat::Behind(0)),
-                values,
-            },
-            bundle,
-        )
+        let entry = Entry {
+            claim,
+            committed,
+            snapshot: own.as_ref().and_then(|it| it.version(&self.fleet)),
+            caveat: None,
+            values,
+        };
+        (entry, bundle)
+    }
+
+    fn voter(&self) -> [Entrant; 1] {
+        [Entrant {
+            id: 0,
+            snapshot: self.replica.version(),
+            has_committed: true,
+            disk: Disk::Sound,
+        }]
+    }
+
+    fn draft_of(&self, inputs: Inputs) -> Vec<u8> {
+        let header = (self.replica).next_header(self.run, &self.voter(), inputs.rows);
+        let bytes = self.replica.draft(header.unwrap(), inputs, self.len);
+        assert_eq!(bytes.len(), self.len, "run {}", self.run);
+        bytes
     }
 
     /// The sealed proposal of the rovers that are up, and the one that they would get with no fence.
-    fn draft(&mut self, is_up: impl Fn(StationId) -> bool) -> Result<(Vec<u8>, Proposal), WhyNot> {
-        let ids = (0..self.rovers.len() as StationId).filter(|&id| is_up(id));
+    fn draft(&mut self, is_up: impl Fn(StationId) -> bool) -> (Vec<u8>, Proposal) {
+        let ids = self.fleet.link().ids().filter(|&id| is_up(id));
         let own = Vec::from_iter(ids.map(|id| (id, self.entry(id))));
         let mut sealed = Vec::from_iter(own.iter().map(|(id, (entry, bundle))| {
             let sealed = (self.row_cipher).seal_entry(*id, self.run, entry, bundle.as_ref());
@@ -111,44 +169,47 @@ impl Table {
             .iter()
             .filter_map(|(alias, it)| Some((*alias, &it.1.as_ref()?.1[..])));
         let bundles = Vec::from_iter(bundles);
-        self.seen
-            .extend(rows.iter().chain(&bundles).map(|it| it.1.to_vec()));
-        let bytes = self
-            .replica
-            .draft(self.run, &[], &rows, &bundles, &[], self.most)?;
-        self.seen.push(bytes.clone());
+        let held = own.iter().flat_map(|it| &self.rovers[usize::from(it.0)].0);
+        let newest = held
+            .max_by_key(|it| it.run())
+            .filter(|_| !self.loses_states);
+        let state = newest.and_then(|it| self.row_cipher.seal_state(it));
+        let states = Vec::from_iter(state.iter().map(|it| &it.1[..]));
+        let bytes = self.draft_of(Inputs {
+            rows: &rows,
+            bundles: &bundles,
+            states: &states,
+            relays_down: &[],
+        });
+        let all = rows.iter().chain(&bundles).map(|it| it.1).chain(states);
+        self.seen.extend(all.map(<[u8]>::to_vec));
         let papers = Papers {
-            fixed: &[],
+            fixed: &self.voter(),
             entries: &Vec::from_iter(own.iter().map(|(id, it)| (*id, it.0))),
             base: &self.snapshot,
             bundles: &Vec::from_iter(own.iter().filter_map(|(id, it)| Some((*id, it.1.clone()?)))),
             relays_down: &[],
         };
-        Ok((
-            bytes,
-            Proposal::draft_granting(&self.fleet, self.run, papers, usize::MAX)?,
-        ))
+        let plain = Proposal::draft_with_every_salt(&self.fleet, self.run, papers);
+        (bytes, plain.unwrap())
     }
 
-    /// Plays a run that commits, and checks that it opens as the plain one. Returns its length and result.
-    fn play(&mut self, is_up: impl Fn(StationId) -> bool) -> (usize, Decision) {
-        let state = self.row_cipher.seal_state(&self.snapshot);
-        (self.snapshot.version(&self.fleet)).inspect(|&it| self.replica.take_state(it, &state));
-        let (bytes, mut plain) = self.draft(&is_up).unwrap();
-        let mut opened = (self
-            .row_cipher
-            .open_proposal(&bytes, &Snapshot::new(&self.fleet)))
-        .unwrap();
-        // Equal bids draw other lots.
-        for proposal in [&mut plain, &mut opened] {
-            proposal.letters.sort_by_key(|it| it.0);
-        }
-        assert_eq!(opened, plain, "run {}", self.run);
-        let (snapshot, decision) = opened.settle(&self.fleet);
-        let decision = decision.unwrap();
+    /// Plays a run that commits. Returns its decision, and whether that, the rows and the states are the plain one's.
+    fn try_play(&mut self, is_up: impl Fn(StationId) -> bool) -> (Decision, bool) {
+        let (bytes, plain) = self.draft(&is_up);
+        let opened = self.row_cipher.open_proposal(&bytes).unwrap();
+        let [(plain, expected), (snapshot, decision)] = [plain, opened].map(|mut it| {
+            // Equal bids draw other lots.
+            it.letters.sort_by_key(|it| it.0);
+            it.settle(&self.fleet)
+        });
+        let values = |it: &Snapshot| Vec::from_iter(it.ids().map(|id| it.row(id).values));
+        let is_plain = (&expected, values(&plain), &plain.states)
+            == (&decision, values(&snapshot), &snapshot.states);
+        let (decision, held) = (decision.unwrap(), Arc::new(snapshot.clone()));
         for (id, rover) in (0..).zip(&mut self.rovers).filter(|it| is_up(it.0)) {
             let term = (self.fleet.algorithm()).memo("term", id, self.run, &decision.result);
-            *rover = (Some(self.run), term);
+            *rover = (Some(held.clone()), term);
         }
         let mut batch = Batch::default();
         batch.add(&self.fleet, self.run, &decision, 0);
@@ -156,17 +217,28 @@ impl Table {
         let opened = self.row_cipher.open_results(&result).unwrap();
         let opened = Vec::from_iter(opened.decisions(&self.fleet));
         assert_eq!(opened, [(self.run, decision.clone())]);
-        self.replica.follow(Some(&bytes), true);
-        self.seen
-            .extend([state, result, self.row_cipher.seal_snapshot(&snapshot)]);
+        self.replica = Replica::from_bytes(self.fleet.clone(), &bytes).unwrap();
+        self.seen.push(result);
         (self.snapshot, self.run) = (snapshot, self.run + 1);
-        (bytes.len(), decision)
+        (decision, is_plain)
+    }
+
+    fn play(&mut self, is_up: impl Fn(StationId) -> bool) -> Decision {
+        let (decision, is_plain) = self.try_play(is_up);
+        assert!(is_plain, "run {} is not the plain one", self.run - 1);
+        decision
     }
 
     /// The same, with a twentieth of the rovers down.
-    fn play_any(&mut self) -> (usize, Decision) {
+    fn play_any(&mut self) -> Decision {
         let run = self.run;
         self.play(|id| !mix(!run, id.into()).is_multiple_of(20))
+    }
+
+    /// The bytes of the last proposal before its padding.
+    fn used(&self) -> usize {
+        let bytes = self.replica.bytes();
+        bytes.iter().rposition(|&it| it != 0).unwrap() + 1
     }
 }
 
@@ -175,15 +247,65 @@ fn a_sealed_proposal_opens_as_the_plain_one_also_after_relays_lose_the_snapshot(
     for names in [&["census"][..], &["census", "orders", "sites", "mean"]] {
         let mut table = Table::new(40, names, 0);
         for run in 0..40 {
-            if run % 7 == 3 {
-                table.replica = Replica::new(table.fleet.clone());
-                assert_eq!(table.draft(|_| true).err(), Some(WhyNot::NeedsSnapshot));
-                table
-                    .replica
-                    .take_snapshot(&table.row_cipher.seal_snapshot(&table.snapshot));
-            }
+            (run % 7 == 3).then(|| table.hand_in());
+            let (bytes, mut plain) = table.draft(|_| true);
+            let mut opened = table.row_cipher.open_proposal(&bytes).unwrap();
+            _ = [&mut plain, &mut opened].map(|it| it.letters.sort_by_key(|it| it.0));
+            assert_eq!(opened.settle(&table.fleet), plain.settle(&table.fleet));
             table.play_any();
         }
+    }
+}
+
+/// Shifts of any size come and go, and states are lost. Meanwhile rovers are stolen and added, and algorithms
+/// and seasons begin, also while no rover is on.
+#[test]
+fn it_does_so_through_empty_runs_and_epochs() {
+    const NAMES: [&str; 4] = ["sites", "census", "vote", "orders"];
+    let (mut mornings, mut links) = (0, 0);
+    for seed in 0..60 {
+        let (rng, mut first) = (&mut SmallRng::seed_from_u64(seed), 1);
+        let mut table = Table::new(12, &NAMES[first..2], seed);
+        let (mut shift, mut last, mut was_empty) = (0u64, 2, false);
+        table.len = 20_000;
+        for _ in 0..60 {
+            if rng.random_bool(0.4) {
+                shift = [0, 1 << rng.random_range(0..12), rng.random()][rng.random_range(0..3)];
+            }
+            while rng.random_bool(0.15) {
+                let mut roles = table.fleet.roles().to_vec();
+                match rng.random_range(0..5) {
+                    0 | 1 => roles[rng.random_range(1..12)] = Role::Retired,
+                    2 => roles.extend([Role::Rover; 3]),
+                    3 => first = 0,
+                    _ => last = NAMES.len().min(last + 1),
+                }
+                table.change(roles, &NAMES[first..last], rng.random_bool(0.2));
+            }
+            table.loses_states = rng.random_bool(0.3);
+            rng.random_bool(0.03).then(|| table.hand_in());
+            let count = table.play(|id| shift >> (id % 64) & 1 == 1).result["count"].clone();
+            mornings += usize::from(core::mem::replace(&mut was_empty, count == 0) && count != 0);
+        }
+        links += table.fleet.table_history().links.len();
+    }
+    assert!(mornings > 200 && links > 100, "{mornings}, {links}");
+}
+
+/// Each day has two shifts and a night. A twentieth of each shift are down in each run, and so claim in the next.
+#[test]
+fn days_of_shifts_cost_no_member_and_no_order() {
+    for names in [&["census"][..], &["census", "orders", "sites"]] {
+        let (mut table, mut longest) = (Table::new(800, names, 0), 0);
+        for run in 0..150 {
+            // Some shifts are drawn anew each day.
+            let (day, hour) = (run / 30, run % 30 / 10);
+            let works = |id: StationId| mix(day % 3, id.into()) % 20 / 9 == hour && hour < 2;
+            table.run += 1_000 * Run::from(run % 30 == 29);
+            table.play(|id| run == 0 || works(id) && !mix(!run, id.into()).is_multiple_of(20));
+            longest = longest.max(table.used());
+        }
+        println!("{names:?}: {longest} of {} bytes", table.len);
     }
 }
 
@@ -191,18 +313,69 @@ fn a_sealed_proposal_opens_as_the_plain_one_also_after_relays_lose_the_snapshot(
 fn a_long_season_of_restarts_and_one_of_every_rover_cost_no_member() {
     let mut table = Table::new(800, &["census"], 0);
     let room = table.fleet.class().sealed_lengths().proposal;
-    let longest = (0..120).map(|_| table.play_any().0).skip(1).max().unwrap();
+    let longest = (0..120)
+        .map(|_| (table.play_any(), table.used()).1)
+        .skip(1)
+        .max()
+        .unwrap();
     println!("{longest} of {room} bytes");
     assert!(longest <= room);
     // Every rover claims in this run.
-    assert_eq!(table.play(|_| true).1.excluded, [0; 0]);
+    assert_eq!(table.play(|_| true).excluded, [0; 0]);
+}
+
+#[test]
+fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
+    let (table, rng) = (
+        &mut Table::new(40, &["census", "orders", "sites"], 0),
+        &mut SmallRng::seed_from_u64(1),
+    );
+    for _ in 0..200 {
+        let mut junk =
+            |most| Vec::from_iter((0..rng.random_range(0..most)).map(|_| rng.random::<u8>() >> 2));
+        let all = Vec::from_iter((0..42).map(|alias| (alias, junk(16), junk(900))));
+        let rows = Vec::from_iter(all.iter().map(|it| (it.0, &it.1[..])));
+        let bundles = all
+            .iter()
+            .map(|it| [&it.2[..], &sealed::mark_of(&it.1)].concat());
+        let bundles = Vec::from_iter(bundles);
+        let page = table
+            .snapshot
+            .last_counted()
+            .map(|run| Page { epoch: 0, run });
+        let state = [
+            postcard::to_allocvec(&page).unwrap().split_off(1),
+            junk(3_000),
+        ]
+        .concat();
+        let inputs = Inputs {
+            rows: &rows,
+            bundles: &Vec::from_iter((0..).zip(bundles.iter().map(Vec::as_slice))),
+            states: &[&state],
+            relays_down: &[],
+        };
+        let header = table
+            .replica
+            .next_header(table.run, &table.voter(), &[])
+            .unwrap();
+        let bytes = table.replica.draft(header, inputs, table.len);
+        assert_eq!(bytes.len(), table.len);
+        table.snapshot = table
+            .row_cipher
+            .open_proposal(&bytes)
+            .unwrap()
+            .settle(&table.fleet)
+            .0;
+        table.replica = Replica::from_bytes(table.fleet.clone(), &bytes).unwrap();
+        table.run += rng.random_range(1..5_000);
+    }
 }
 
 #[test]
 fn no_length_depends_on_a_tally_a_coordinator_or_an_order() {
     let [first, second] = [0, 1].map(|secret| {
         let mut table = Table::new(40, &["census", "orders"], secret);
-        let results = Vec::from_iter((0..30).map(|_| table.play_any().1.result));
+        let results = Vec::from_iter((0..30).map(|_| table.play_any().result));
         (results, Vec::from_iter(table.seen.iter().map(Vec::len)))
     });
     for key in ["sum", "coordinator", "orders"] {
@@ -219,7 +392,8 @@ fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
     use super::dispatches::Stage;
     use super::orders::{Note, Receipt};
 
-    let table = Table::new(300, &["census", "orders"], 0);
+    let mut table = Table::new(300, &["census", "orders"], 0);
+    table.play(|id| id == 1);
     let (entry, run) = (table.entry(0).0, 9);
     let mut would_differ = [false; 2];
     for size in 1..64 {
@@ -267,7 +441,7 @@ fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
             ];
             let sealed = [
                 sealed.unwrap().1.len(),
-                table.row_cipher.seal_state(&snapshot).len(),
+                table.row_cipher.seal_state(&snapshot).unwrap().1.len(),
             ];
             let plain = [
                 postcard::to_allocvec(&(run, from, bundle))
@@ -297,50 +471,48 @@ fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
 }
 
 #[test]
-fn without_its_state_a_proposal_opens_only_for_a_holder_of_its_base() {
-    let mut table = Table::new(40, &["census"], 0);
-    let older = (table.play_any(), table.snapshot.clone()).1;
-    table.play_any();
-    let (bytes, plain) = table.draft(|_| true).unwrap();
-    assert_eq!(
-        table.row_cipher.open_proposal(&bytes, &table.snapshot),
-        Some(plain)
-    );
-    assert_eq!(table.row_cipher.open_proposal(&bytes, &older), None);
-}
-
-#[test]
-fn a_proposal_that_no_rover_heard_is_passed_over() {
-    let mut table = Table::new(40, &["census"], 0);
-    table.play_any();
-    let version = table.snapshot.version(&table.fleet).unwrap();
-    (table.replica).take_state(version, &table.row_cipher.seal_state(&table.snapshot));
-    let (unheard, _) = table.draft(|_| true).unwrap();
-    table.replica.follow(Some(&unheard), false);
-    table.run += 1;
-    assert_eq!(table.play_any().1.result["follows"], 0);
-}
-
-#[test]
-fn a_run_that_every_voter_has_lost_keeps_its_states_however_often_that_happens() {
-    for runs in [1, 3] {
-        let mut table = Table::new(40, &["census", "sites"], 0);
-        let last = (0..runs).map(|_| table.play(|_| true).1.result).last();
-        // Rover 0 was a member, and did not hear the proposal.
-        (table.has_lost_stores, table.rovers[0].0) = (true, Run::checked_sub(runs, 2));
-        table.rovers[1..].fill((None, 0));
-        for is_decided in [true, false, true, true] {
-            let bytes = table.draft(|_| true).unwrap().0;
-            let proposal = table
-                .row_cipher
-                .open_proposal(&bytes, &Snapshot::new(&table.fleet));
-            let result = proposal.unwrap().settle(&table.fleet).1.unwrap().result;
-            for key in ["season_sum", "sites"] {
-                assert_eq!(result[key], last.as_ref().unwrap()[key]);
-            }
-            table.replica.follow(Some(&bytes), is_decided);
-            table.run += 1;
+fn with_no_state_the_census_counts_all_and_sites_as_many_as_leave_room_for_its_steps() {
+    for (names, is_all) in [(&["census", "orders"], true), (&["census", "sites"], false)] {
+        let table = &mut Table::new(200, names, 0);
+        let coordinator =
+            (0..3).map(|_| table.play(|_| true)).last().unwrap().result["coordinator"].clone();
+        table.loses_states = true;
+        for _ in 0..5 {
+            let result = table.try_play(|_| true).0.result;
+            assert_eq!(
+                result["count"] == 200 && result["coordinator"] == coordinator,
+                is_all
+            );
         }
+        table.loses_states = false;
+        assert_eq!(table.play(|_| true).excluded, [0; 0]);
+    }
+}
+
+#[test]
+fn a_stolen_rover_s_keys_open_no_later_row_and_aliases_last() {
+    let (table, mut roles) = (&mut Table::new(40, &["census"], 0), vec![Role::Rover; 40]);
+    let aliases = |it: &Table| Vec::from_iter((0..40).map(|id| it.row_cipher.alias(id)));
+    let (first, operator) = (aliases(table), operator_secret(&SECRET));
+    let mut stolen = Keys::new(&SECRET, 0);
+    for (theft, links) in [(Some(7), 1), (None, 1), (Some(8), 2), (Some(9), 3)] {
+        theft.inspect(|&id| roles[id] = Role::Retired);
+        table.change(roles.clone(), &["census"], false);
+        let sum = table.play(|_| true).result["sum"].clone();
+        let thief = RowCipher::new(&table.fleet, &stolen).unwrap();
+        let read = thief
+            .open_proposal(table.replica.bytes())
+            .and_then(|it| it.settle(&table.fleet).1);
+        // The control: a change that shuts no rover out keeps the key.
+        assert_eq!(
+            read.is_some_and(|it| it.result["sum"] == sum),
+            theft.is_none()
+        );
+        assert_eq!(
+            (aliases(table), table.fleet.table_history().links.len()),
+            (first.clone(), links)
+        );
+        stolen = stolen.with_row_key(&operator, table.fleet.table_history());
     }
 }
 
@@ -369,21 +541,18 @@ fn a_relay_has_no_row_cipher_and_equal_values_look_unalike() {
 
 /// The proposal of all rovers, if it must be so many bytes shorter than the whole one.
 fn cut_by(table: &mut Table, bytes: usize) -> Proposal {
-    table.most = usize::MAX;
-    table.most = table.draft(|_| true).unwrap().0.len() - bytes;
-    let bytes = table.draft(|_| true).unwrap().0;
-    assert!(bytes.len() <= table.most);
-    table
-        .row_cipher
-        .open_proposal(&bytes, &table.snapshot)
-        .unwrap()
+    table.len = 1 << 20;
+    let whole = table.draft(|_| true).0;
+    table.len = whole.iter().rposition(|&it| it != 0).unwrap() + 1 + replica::HEAD_GROWTH - bytes;
+    let bytes = table.draft(|_| true).0;
+    table.row_cipher.open_proposal(&bytes).unwrap()
 }
 
 #[test]
 fn a_first_proposal_keeps_as_much_of_each_salt_as_it_has_room_for() {
     let table = &mut Table::new(800, &["census"], 0);
-    for bits in [16, 12, 7] {
-        let snapshot = cut_by(table, 100 * (16 - bits)).snapshot;
+    for bits in [16usize, 12, 7] {
+        let snapshot = cut_by(table, (100 * (16 - bits)).saturating_sub(50)).snapshot;
         let is_of =
             |id, flipped| (snapshot.row(id).name.salt).is_of(mix(0, id.into()) as u16 ^ flipped);
         assert!((0..800).all(|id| is_of(id, 0) && !is_of(id, 1 << (16 - bits))));
@@ -406,13 +575,6 @@ fn a_proposal_that_lacks_room_puts_some_claims_off_and_leaves_their_rows() {
 }
 
 #[test]
-fn there_is_no_proposal_if_the_rows_alone_are_too_long() {
-    let mut table = Table::new(40, &["census"], 0);
-    table.most = 40 * 5;
-    assert_eq!(table.draft(|_| true).err(), Some(WhyNot::TooLong));
-}
-
-#[test]
 fn old_receipts_hold_new_orders_up_for_one_run() {
     let table = &mut Table::new(40, &["census", "orders"], 0);
     (0..2).for_each(|_| _ = table.play(|id| id != 39));
@@ -426,13 +588,14 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
             run: 0,
             stage: Stage::Arrived { unconfirmed: 0 },
         }));
-    table
-        .replica
-        .take_snapshot(&table.row_cipher.seal_snapshot(&table.snapshot));
-    let [whole, cut] = [0, 10].map(|bytes| cut_by(table, bytes));
-    assert!(whole.snapshot.dispatches.len() > 60 && whole.letters.len() == 2);
-    assert_eq!((cut.snapshot.dispatches.len(), cut.letters.len()), (3, 0));
-    assert_eq!(cut.snapshot.forgotten_receipts(), Some(0));
+    table.hand_in();
+    let [whole, cut] = [0, 10].map(|bytes| {
+        let proposal = cut_by(table, bytes);
+        (proposal.settle(&table.fleet).0, proposal.letters.len())
+    });
+    assert!(whole.0.dispatches.len() > 60 && whole.1 == 2);
+    assert_eq!((cut.0.dispatches.len(), cut.1), (3, 0));
+    assert_eq!(cut.0.forgotten_receipts(), Some(0));
 }
 
 /// About the run of a radio that counts from GPS time. Every rover of a [`Table`] claims in it.
@@ -467,15 +630,9 @@ fn the_fullest_lists_keep_no_rover_out_in_any_class() {
         table.run = GPS_RUN;
         table.play(|_| true);
         fill_lists(&mut table.snapshot);
-        table.replica = Replica::new(table.fleet.clone());
-        table
-            .replica
-            .take_snapshot(&table.row_cipher.seal_snapshot(&table.snapshot));
-        let bytes = table.draft(|_| true).unwrap().0;
-        // New hardware has no snapshot.
-        let proposal = table
-            .row_cipher
-            .open_proposal(&bytes, &Snapshot::new(&table.fleet));
+        table.hand_in();
+        let bytes = table.draft(|_| true).0;
+        let proposal = table.row_cipher.open_proposal(&bytes);
         let decision = proposal.unwrap().settle(&table.fleet).1.unwrap();
         assert_eq!(decision.excluded, [0; 0], "{rovers} rovers");
     }
@@ -514,17 +671,14 @@ fn a_proposal_has_no_orders_of_a_copy_whose_entry_was_not_kept() {
     let rows = sealed.each_ref().map(|(alias, it)| (*alias, &it.0[..]));
     let letters = [0, 1].map(|more| {
         let (alias, (_, bundle)) = seal(0, more);
-        let bytes = (table.replica).draft(
-            0,
-            &[],
-            &rows,
-            &[(alias, &bundle.unwrap().1)],
-            &[],
-            table.most,
-        );
+        let bytes = table.draft_of(Inputs {
+            rows: &rows,
+            bundles: &[(alias, &bundle.unwrap().1)],
+            ..Inputs::default()
+        });
         table
             .row_cipher
-            .open_proposal(&bytes.unwrap(), &table.snapshot)
+            .open_proposal(&bytes)
             .unwrap()
             .letters
             .len()
@@ -532,40 +686,16 @@ fn a_proposal_has_no_orders_of_a_copy_whose_entry_was_not_kept() {
     assert_eq!(letters, [1, 0]);
 }
 
-/// Every rover loses a committed run whose proposal came without the state.
-fn outlives_a_proposal_without_its_state(names: &[&str], comes_late: bool) {
-    let mut table = Table::new(40, names, 0);
-    table.play(|_| true);
-    let (bytes, proposal) = table.draft(|_| true).unwrap();
-    let last = proposal.settle(&table.fleet).1.unwrap().result;
-    if comes_late {
-        let version = table.snapshot.version(&table.fleet).unwrap();
-        (table.replica).take_state(version, &table.row_cipher.seal_state(&table.snapshot));
-    }
-    table.replica.follow(Some(&bytes), true);
-    (table.run, table.has_lost_stores) = (2, true);
+#[test]
+fn a_run_that_every_rover_has_lost_stands_though_its_state_never_reached_a_relay() {
+    let mut table = Table::new(40, &["census", "sites"], 0);
+    let last = (0..2).map(|_| table.play(|_| true).result).last().unwrap();
     table.rovers.fill((None, 0));
-    let bytes = table.draft(|_| true).unwrap().0;
-    let proposal = table
-        .row_cipher
-        .open_proposal(&bytes, &Snapshot::new(&table.fleet));
-    let result = proposal.unwrap().settle(&table.fleet).1.unwrap().result;
-    assert_eq!(result["follows"], 1, "a committed run is undone");
+    let result = table.play(|_| true).result;
+    assert_eq!(result["follows"], 1);
     for key in ["season_sum", "sites"] {
         assert_eq!(result[key], last[key]);
     }
-}
-
-#[test]
-fn a_run_that_every_voter_has_lost_stands_though_its_proposal_lacked_the_state() {
-    outlives_a_proposal_without_its_state(&["census", "orders", "mean"], false);
-    outlives_a_proposal_without_its_state(&["census", "sites"], true);
-}
-
-#[test]
-#[should_panic(expected = "a committed run is undone")]
-fn known_issue_so_does_one_whose_sites_never_reached_a_relay() {
-    outlives_a_proposal_without_its_state(&["census", "sites"], false);
 }
 
 #[test]
@@ -579,31 +709,40 @@ fn known_issue_a_row_that_a_relay_has_garbled_does_not_open() {
         read.entry.values[0] ^= u32::from(alias);
         read.to_bytes(&fleet, &fleet, 0)
     });
-    let bytes = (table.replica)
-        .draft(0, &[], &[(0, &a), (1, &b)], &[], &[], table.most)
-        .unwrap();
-    assert!(
-        table
-            .row_cipher
-            .open_proposal(&bytes, &table.snapshot)
-            .is_none(),
-        "it opens"
-    );
+    let bytes = table.draft_of(Inputs {
+        rows: &[(0, &a), (1, &b)],
+        ..Inputs::default()
+    });
+    assert!(table.row_cipher.open_proposal(&bytes).is_none(), "it opens");
 }
 
 #[test]
-#[should_panic(expected = "it has no alias")]
-fn known_issue_a_rover_whose_votes_count_unlike_any_other_s_has_an_alias() {
-    let fleet = Table::new(40, &["census"], 0).fleet;
-    let mut link = fleet.link().clone();
-    link.rovers[7].as_mut().unwrap().since = 1;
-    let fleet = fleet.in_epoch(link);
-    let alias = |key| {
-        RowCipher::new(&fleet, &Keys::new(&[key; 32], 0))
-            .unwrap()
-            .alias(7)
+fn a_rover_whose_hardware_was_replaced_alone_has_an_alias_and_a_handover() {
+    let table = &mut Table::new(40, &["census"], 0);
+    table.play(|_| true);
+    let alias = table.row_cipher.alias(7);
+    (0..3).for_each(|_| table.change(vec![Role::Rover; 40], &["census"], false));
+    let mut link = table.fleet.link().clone();
+    link.rovers[7].as_mut().unwrap().since = 2;
+    table.fleet = table.fleet.clone().in_epoch(link);
+    let keys =
+        Keys::new(&SECRET, 0).with_row_key(&operator_secret(&SECRET), table.fleet.table_history());
+    table.row_cipher = RowCipher::new(&table.fleet, &keys).unwrap();
+    assert!(table.row_cipher.alias(7) == alias && alias != 7);
+    let claim = Claim {
+        is_newcomer: true,
+        ..Claim::default()
     };
-    assert!((0..8).any(|key| alias(key) != 7), "it has no alias");
+    let entry = Entry::of_lags(1, [1, 0], Some(claim), Values::default()).unwrap();
+    let bytes = table.draft_of(Inputs {
+        rows: &[(alias, &table.row_cipher.seal_entry(7, 1, &entry, None).0)],
+        ..Inputs::default()
+    });
+    let snapshot = table.row_cipher.open_proposal(&bytes).unwrap().snapshot;
+    assert_eq!(
+        Vec::from_iter(snapshot.handovers(7).map(|it| it.epoch)),
+        [2]
+    );
 }
 
 #[test]
@@ -616,14 +755,6 @@ fn a_claim_of_two_earlier_starts_takes_the_longer_row_s_room() {
     };
     let entry = Entry::of_lags(9, [2, 0], Some(claim), Default::default()).unwrap();
     for (room, is_whole) in [(64, false), (80, true)] {
-        let mut row = [0; 10];
-        entry.write_within(
-            &[],
-            9,
-            room,
-            &mut crate::wire::bits::BitWriter::new(&mut row),
-        );
-        let read = Entry::read(&[], 9, &mut crate::wire::bits::BitReader::new(&row));
-        assert_eq!(read == Ok(entry), is_whole);
+        assert_eq!(entry.fitted(&[], 9, room) == entry, is_whole);
     }
 }

@@ -151,8 +151,10 @@ impl Record {
             Some((content @ [format, value @ ..], &sum)) if checksum(self, content) == sum => {
                 match (*format, is_json(self)) {
                     (..=FORMAT_VERSION, true) => serde_json::from_slice(value).ok(),
-                    (FORMAT_VERSION, false) => postcard::from_bytes(value).ok(),
-                    (OLDEST_READ..FORMAT_VERSION, false) => {
+                    (FORMAT_VERSION, false) if self != Record::Outbox => {
+                        postcard::from_bytes(value).ok()
+                    }
+                    (OLDEST_READ..=FORMAT_VERSION, false) => {
                         postcard::from_bytes(&[value, &MISSING_FIELDS].concat()).ok()
                     }
                     (format, _) => return Err(StoreError::Format(format)),

@@ -95,8 +95,7 @@ impl Voter {
         let longest = fleet
             .timetable()
             .map_or(0, |it| it.load().longest_proposal());
-        let room = longest + fleet.class().sealed_lengths().state;
-        let zeros = vec![0; replica.len().next_multiple_of(room) - replica.len()];
+        let zeros = vec![0; longest.saturating_sub(replica.len())];
         saver.save_record(encode(Record::Replica, &Kept::Held(replica, zeros)));
         saver.vote_after(run);
         (self.behind, self.is_copy, self.newest) = (None, false, Some(run));

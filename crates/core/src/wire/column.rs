@@ -3,7 +3,9 @@
 //! Either all are listed, or only those that differ from the commonest, with their places. The listed
 //! ones have one fixed width, or a usual width that a wider one exceeds at two bits for each.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use super::bits::{BitReader, BitWriter, Malformed, number_len, width_of};
 
@@ -54,6 +56,42 @@ pub(crate) fn read(bits: &mut BitReader<'_>, len: usize) -> Result<Vec<u32>, Mal
         let place = next + bits.take_rice(gap_bits(len, count))? as usize;
         *numbers.get_mut(place).ok_or(Malformed::OutOfRange)? = code.read(bits)?;
         next = place + 1;
+    }
+    Ok(numbers)
+}
+
+/// Writes each number as its rank among the commonest, if that is shorter. Rovers that work in shifts have few
+/// different ages, but great ones. It takes one bit more than [`max_len`] at most.
+pub(crate) fn write_ranked(bits: &mut BitWriter<'_>, numbers: &[u32]) {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    (numbers.iter()).for_each(|&it| *counts.entry(it).or_default() += 1);
+    let mut ranked = Vec::from_iter(counts.keys().copied());
+    ranked.sort_by_key(|it| Reverse(counts[it]));
+    (0..)
+        .zip(&ranked)
+        .for_each(|(rank, &it)| _ = counts.insert(it, rank));
+    let ranks = Vec::from_iter(numbers.iter().map(|it| counts[it] as u32));
+    let len = |numbers: &[u32]| {
+        let mut bytes = vec![0; max_len(numbers.len())];
+        let mut bits = BitWriter::new(&mut bytes);
+        write(&mut bits, numbers);
+        8 * max_len(numbers.len()) - bits.room()
+    };
+    let is_ranked = u16::BITS as usize + len(&ranked) + len(&ranks) < len(numbers);
+    bits.put(is_ranked.into(), 1);
+    if is_ranked {
+        bits.put(ranked.len() as u64, u16::BITS);
+        write(bits, &ranked);
+    }
+    write(bits, if is_ranked { &ranks } else { numbers });
+}
+
+pub(crate) fn read_ranked(bits: &mut BitReader<'_>, len: usize) -> Result<Vec<u32>, Malformed> {
+    let ranked =
+        bits.take_optional(|bits| bits.take(u16::BITS).and_then(|it| read(bits, it as usize)))?;
+    let mut numbers = read(bits, len)?;
+    for (number, ranked) in numbers.iter_mut().zip(ranked.iter().cycle()) {
+        *number = *ranked.get(*number as usize).ok_or(Malformed::OutOfRange)?;
     }
     Ok(numbers)
 }
@@ -131,6 +169,10 @@ mod tests {
             let mut bytes = vec![0; max_len(numbers.len())];
             write(&mut BitWriter::new(&mut bytes), &numbers);
             let read = read(&mut BitReader::new(&bytes), numbers.len());
+            assert_eq!(read.as_ref(), Ok(&numbers), "seed {seed}");
+            bytes.push(0);
+            write_ranked(&mut BitWriter::new(&mut bytes), &numbers);
+            let read = read_ranked(&mut BitReader::new(&bytes), numbers.len());
             assert_eq!(read, Ok(numbers), "seed {seed}");
         }
     }

@@ -8,7 +8,8 @@ use quiet_mesh_core::chain::Membership;
 use quiet_mesh_core::change::Ancestors;
 use quiet_mesh_core::{
     ANNOUNCEMENT_LAYOUT, Census, Charter, Enclosure, Fleet, KeyTree, Keys, Readers, Recipient,
-    Role, Run, Secrets, Serial, StationId, Trailer, insecure_secret, operator_secret, serial_of,
+    Role, Run, Secrets, Serial, StationId, TableHistory, Trailer, insecure_secret, operator_secret,
+    serial_of,
 };
 
 /// What a change does beside renewing the keys.
@@ -104,7 +105,11 @@ impl Operator {
             offset_ns: shift_ns,
             ..charter(&parent.fleet, &roles)
         };
+        let fleet = charter.fleet(Arc::new(Census), parent.fleet.fence().cloned());
+        let fleet = fleet.expect("a rover is left");
+        let history = TableHistory::after(&parent.fleet, &fleet, [&self.secret; 2]);
         let trailer = Trailer {
+            table_history: history.clone(),
             ancestors: parent.ancestors.and(parent.serial),
             rest,
             is_theft: matches!(change, Change::Theft(_)),
@@ -114,7 +119,9 @@ impl Operator {
         readers.lease(number, &roles);
         let keys = Keys::new(&insecure_secret(self.seed ^ issued_ms << 40), first_run - 1);
         let keys = match parent.fleet.fence() {
-            Some(_) => keys.under(&self.secret),
+            Some(_) => keys
+                .under(&self.secret)
+                .with_row_key(&self.secret, &history),
             None => keys.unfenced(),
         };
         let enclosure = Enclosure {
@@ -131,11 +138,10 @@ impl Operator {
                 .sign(&announcement)
                 .to_bytes(),
         );
-        let fleet = charter.fleet(Arc::new(Census), parent.fleet.fence().cloned());
         let signed = Arc::new(Signed {
             serial: serial_of(number, issued_ms),
             parent: Some(parent.serial),
-            fleet: fleet.expect("a rover is left").resting(rest),
+            fleet: fleet.with_table_history(history).resting(rest),
             shift_ns,
             common_text: announcement.clone(),
             announcement,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use crate::air::Medium;
 use quiet_mesh_core::{
     Event, Fleet, FleetPlanner, Input, Keys, MemoryStore, Node, Order, OrderRefusal, Outcome, Plan,
-    Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, Time, insecure_secret,
+    Role, Run, ScheduleKind, Site, Slot, StationId, Store, StoreError, TableHistory, Time,
+    insecure_secret, operator_secret,
 };
 use quiet_mesh_scenario::Mesh;
 
@@ -48,6 +49,8 @@ pub struct Sim<S = MemoryStore> {
     planner: Option<FleetPlanner>,
     seed: u64,
     keys: Keys,
+    /// The secret of the epoch's operator.
+    operator: [u8; 32],
     hosts: Vec<Host<S>>,
     plans: Vec<Plan>,
     in_fence: Vec<bool>,
@@ -85,6 +88,7 @@ impl<S: Store + Send> Sim<S> {
             planner: setup.planner(),
             seed: setup.seed,
             keys,
+            operator: operator_secret(&insecure_secret(setup.seed)),
             plans: vec![Plan::default(); fleet.class().stations],
             in_fence: in_fence(&fleet),
             time: Time::BeforeFirstRun,
@@ -216,7 +220,11 @@ impl<S: Store + Send> Sim<S> {
     pub fn begin_epoch(&mut self, fleet: Arc<Fleet>) {
         assert!(fleet.class() == self.fleet.class());
         let secret = insecure_secret(self.seed.wrapping_add(fleet.epoch().into()));
-        self.keys = Keys::new(&secret, self.time.run().unwrap_or(0));
+        let old = std::mem::replace(&mut self.operator, operator_secret(&secret));
+        let history = TableHistory::after(&self.fleet, &fleet, [&old, &self.operator]);
+        self.keys =
+            Keys::new(&secret, self.time.run().unwrap_or(0)).with_row_key(&self.operator, &history);
+        let fleet = fleet.with_table_history(history);
         for (host, &role) in self.hosts.iter_mut().zip(fleet.roles()) {
             let writing = host.writing.take();
             host.crash();

@@ -106,6 +106,7 @@ impl Roster {
             rest: self.rest,
             ledger: self.ledger.to_bytes(),
             is_theft: self.is_theft,
+            table_history: self.table_history.clone(),
         }
     }
 
@@ -129,6 +130,7 @@ impl Roster {
             rest: trailer.rest,
             ledger: Ledger::from_bytes(&trailer.ledger),
             is_theft: trailer.is_theft,
+            table_history: trailer.table_history,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)

@@ -67,7 +67,9 @@ impl NewEpoch {
         site: Option<&Site>,
         secret: Secret,
     ) -> Result<Self> {
-        Draft::new(roster, site, secret)?.write(out, parent, roster.ids().collect())
+        let mut draft = Draft::new(roster, site, secret)?;
+        parent.inspect(|it| draft.follow_rows_of(it));
+        draft.write(out, parent, roster.ids().collect())
     }
 
     /// Begins what [`announce`] does.
@@ -131,6 +133,7 @@ fn announced(
     let mut draft = Draft::new(roster, site, secret)?;
     (draft.operator, draft.roster.has_ratchet) = (parent.key()?, last.has_ratchet);
     draft.keys = draft.keys.under(&draft.operator.0);
+    draft.follow_rows_of(parent);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let (terrain, last_terrain) = (roster.terrain(site), last.terrain(parent.site.as_ref()));
     let (ledger, may_lag) = (&mut draft.roster.ledger, !changes.have_all_followed);
@@ -192,6 +195,19 @@ impl Draft {
             key_id,
             shared,
         })
+    }
+
+    /// Lets its rovers open the rows that the relays hold, and no rover that it shuts out any later ones.
+    fn follow_rows_of(&mut self, parent: &Parent) {
+        let (last, old) = (&parent.roster, parent.key().ok());
+        let links = [last, &self.roster].map(Roster::link);
+        let (history, new) = (&mut self.roster.table_history, &*self.operator.0);
+        history.follow(
+            &last.table_history,
+            links.each_ref(),
+            (old.as_ref().map(|it| &*it.0), new),
+        );
+        self.keys = self.keys.clone().with_row_key(new, history);
     }
 
     fn write(

@@ -9,7 +9,7 @@ use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
     Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, RunTimes, Serial,
-    Site, StationId, Terrain, Timing, find_station, serial_of,
+    Site, StationId, TableHistory, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,9 @@ pub struct Roster {
     /// What the next epoch is made from.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) ledger: Ledger,
+    /// What rovers need to open the rows that earlier epochs have sealed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) table_history: TableHistory,
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
@@ -125,6 +128,7 @@ impl Roster {
             names: Vec::new(),
             renamed: BTreeMap::new(),
             ledger: Ledger::default(),
+            table_history: TableHistory::default(),
             issued_ms: 0,
             ancestors: Ancestors::default(),
             rest: 0,
@@ -222,7 +226,9 @@ impl Roster {
     ) -> Result<Arc<Fleet>> {
         let fence = self.fence.as_ref().map(|it| self.lay_out(it, station));
         let fleet = (self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?;
-        Ok(fleet.resting(self.rest))
+        Ok(fleet
+            .with_table_history(self.table_history.clone())
+            .resting(self.rest))
     }
 
     /// All of it that bears on consensus.

@@ -143,10 +143,10 @@ impl Roster {
 
     /// Keeps every input field as the stations' stores may hold it, or fails.
     pub(super) fn keep_fields(&mut self, last: &Roster, catalog: &Catalog) -> Result<()> {
-        let algorithm = last.algorithm(catalog).with_context(|| {
+        let lasts = last.algorithm(catalog).with_context(|| {
             format!("this program cannot tell the fields of epoch {}, which may hold inputs: make this epoch with the one that made that", last.epoch)
         })?;
-        let mut held = algorithm.fields();
+        let mut held = lasts.fields();
         held.retain(|it| it.kind != FieldKind::Memo);
         let asked = catalog.resolve(&self.algorithms)?.fields();
         let asked = |held: &Field| asked.iter().find(|it| it.name == held.name);
@@ -163,6 +163,8 @@ impl Roster {
         if !self.kept_fields.is_empty() {
             self.class.fit(&*algorithm);
         }
+        let both = [(&last.class, &*lasts), (&self.class, &*algorithm)];
+        self.table_history.keep_layout(last.epoch, both);
         Ok(())
     }
 

@@ -202,11 +202,6 @@ impl Timetable {
         self.sizing.reservations
     }
 
-    /// Whether the fleet is too large for a few cells.
-    pub(crate) fn has_many_cells(&self) -> bool {
-        self.sizing.has_many_cells()
-    }
-
     /// The [pace](Shape::pace) below which the proposal would not cross in its time.
     pub(crate) fn least_pace(&self) -> usize {
         self.least_pace

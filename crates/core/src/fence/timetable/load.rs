@@ -71,7 +71,7 @@ impl Load {
 
     /// The same for a relay's copy of the snapshot, as it travels to acceptors that lack it.
     pub(crate) fn longest_replica(&self) -> usize {
-        self.longest_proposal() + self.state_len
+        self.longest_proposal()
     }
 
     /// The same for a proposal with its preface, on a fence of so many `stations`. That has a head, the asks, a

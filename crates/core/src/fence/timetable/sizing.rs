@@ -97,11 +97,6 @@ impl Sizing {
         }
     }
 
-    /// Whether the fleet is too large for a few cells.
-    pub fn has_many_cells(&self) -> bool {
-        self.load.rovers >= 8 * self.reservations
-    }
-
     pub fn contests(&self) -> usize {
         let frames = self.reservations.max(LEAST_CROWD);
         let frames = frames as f64 + margin(frames, self.load.rovers);

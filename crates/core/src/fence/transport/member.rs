@@ -6,7 +6,6 @@ use core::ops::Range;
 
 use super::archive::Archive;
 use super::blob_buffer::BlobBuffer;
-use super::relay_state::rovers;
 use super::voter_entry::key_of;
 use crate::algorithms::BID_BITS;
 use crate::fence::frames::{Ask, Kind, Label};
@@ -20,7 +19,7 @@ use crate::{Decision, Fleet, Keys, Run, StationId, TAG_LEN};
 const RESULTS_SHIFT: u32 = 24;
 
 /// The grades of urgency that tell newer snapshots from older.
-const SNAPSHOT_GRADES: u64 = 3;
+const SNAPSHOT_GRADES: u64 = 2;
 
 #[derive(Clone)]
 pub(super) struct Member {
@@ -37,8 +36,8 @@ pub(super) struct Member {
     /// Its entry in that run, and its orders after their bid.
     pub row: Option<Vec<u8>>,
     bundle: Option<(u32, Vec<u8>)>,
-    /// Whether the acceptors have a newer snapshot. It then needs another rover to hand in that one's state.
-    lacks_state: bool,
+    /// Whether the acceptors have a newer snapshot. Its state then serves only if no other rover has a later one.
+    is_stale: bool,
     /// The decisions that others have asked for, and those that it offers in this run.
     pub asked: Vec<Range<Run>>,
     answered: Vec<Run>,
@@ -60,7 +59,7 @@ impl Member {
             run: 0,
             row: None,
             bundle: None,
-            lacks_state: false,
+            is_stale: false,
             asked: Vec::new(),
             delivered: Vec::new(),
             answered: Vec::new(),
@@ -73,7 +72,7 @@ impl Member {
                 .row_cipher
                 .insert(RowCipher::new(&self.fleet, keys)?)
                 .alias(self.id);
-            self.number = rovers(&self.fleet).position(|it| it == alias)? as u16;
+            self.number = self.fleet.aliased().position(|it| it == alias)? as u16;
         }
         (self.run, self.row, self.bundle) = (keys.run(), None, None);
         self.archive.epoch_from = self.fleet.link().start.run;
@@ -106,12 +105,11 @@ impl Member {
                 &row_cipher.seal_snapshot(&self.snapshot),
             );
         }
-        self.lacks_state = key < fence_snapshot;
-        if key >= fence_snapshot.max(1) {
-            blob_buffer.offer(
-                Kind::State.label(key),
-                &row_cipher.seal_state(&self.snapshot),
-            );
+        self.is_stale = key < fence_snapshot;
+        if let Some((run, bytes)) = row_cipher.seal_state(&self.snapshot) {
+            // A rover that has taken the last step late may have other bytes than one that took it in its run.
+            let key = (run + 1) << u8::BITS | hash(&bytes) & u64::from(u8::MAX);
+            blob_buffer.offer(Kind::State.label(key), &bytes);
         }
         if let Some((bid, bytes)) = &self.bundle {
             let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
@@ -182,29 +180,11 @@ impl Member {
             }
             Kind::Snapshot | Kind::Replica => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Announcement => graded(most - SNAPSHOT_GRADES - u64::from(!has_waited)),
-            Kind::Orders | Kind::Results | Kind::State
-                if self.leaves_blobs_for_state(label.kind, wait) =>
-            {
-                0
-            }
-            Kind::Orders => (3 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
+            Kind::Orders => (4 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
             // Nearly all who have anything else have the state too.
-            Kind::Results => 2,
-            Kind::State => 1,
+            Kind::Results => 3,
+            Kind::State => 2 - u64::from(self.is_stale),
         }) as u8
-    }
-
-    /// Its own cell may be the only one that can bring the state that it lacks, and so let it commit. But
-    /// orders that a run with its entry has passed over go first, or they might `wait` for ever.
-    fn leaves_blobs_for_state(&self, kind: Kind, wait: u64) -> bool {
-        let last_counted = self.snapshot.row(self.id).name.run;
-        let is_overdue =
-            kind == Kind::Orders && last_counted.is_some_and(|it| it + wait > self.run);
-        self.needs_state_from_its_cells() && !is_overdue
-    }
-
-    pub fn needs_state_from_its_cells(&self) -> bool {
-        self.lacks_state && !self.timetable.has_many_cells()
     }
 
     /// Takes the results that have arrived, and the `asks` that the acceptors have repeated.

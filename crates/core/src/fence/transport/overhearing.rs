@@ -3,11 +3,11 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::relay_state::{Preface, RelayState, rovers};
+use super::relay_state::{Preface, RelayState};
 use super::voices::{Address, Voices};
 use super::{Gather, Relay, Text};
 use crate::fence::timetable::{Block, Stage};
-use crate::snapshot::{RowCipher, Snapshot};
+use crate::snapshot::{Replica, RowCipher};
 use crate::{Decision, Fleet, Keys, Slot, StationId};
 
 /// A relay that says nothing, and tries every key that it has on every frame.
@@ -66,7 +66,7 @@ impl Overhearing {
     /// The number of rover `id` on the air. Only a rover's keys give it.
     pub fn number_of(&self, id: StationId) -> Option<usize> {
         let alias = self.row_cipher.as_ref()?.alias(id);
-        rovers(&self.fleet).position(|it| it == alias)
+        self.fleet.aliased().position(|it| it == alias)
     }
 
     /// The run's proposal, once it is whole.
@@ -76,14 +76,17 @@ impl Overhearing {
         };
         let (fleet, (_, bytes)) = (&self.fleet, Preface::split(text)?);
         let (snapshot, decision) = match &self.row_cipher {
-            Some(row_cipher) => row_cipher
-                .open_proposal(bytes, &Snapshot::new(fleet))?
-                .settle(fleet),
-            None => (self.relay_state.replica.snapshot_of(bytes)?, None),
+            Some(row_cipher) => row_cipher.open_proposal(bytes)?.settle(fleet),
+            None => (
+                Replica::from_bytes(fleet.clone(), bytes)?
+                    .snapshot()
+                    .clone(),
+                None,
+            ),
         };
         let row =
             |alias| snapshot.row(self.row_cipher.as_ref().map_or(alias, |it| it.id_of(alias)));
-        let values = rovers(fleet).map(|it| row(it).values.to_vec()).collect();
+        let values = fleet.aliased().map(|it| row(it).values.to_vec()).collect();
         Some(Overheard {
             bytes: bytes.to_vec(),
             values,

@@ -13,7 +13,7 @@ use crate::chain::{Disk, Entrant, Header};
 use crate::fence::frames::{Ask, Kind};
 use crate::fence::timetable::Timetable;
 use crate::fence::{Index, LinkEstimates};
-use crate::snapshot::{Replica, WhyNot};
+use crate::snapshot::{Inputs, Replica, WhyNot};
 use crate::{Fleet, Run, RunReport, Stall, StationId};
 
 /// What comes before a proposal or a report.
@@ -41,13 +41,13 @@ pub(super) struct RelayState {
     pub index: Index,
     pub link_estimates: LinkEstimates,
     pub replica: Replica,
-    pub bytes: Option<Vec<u8>>,
     /// Whether it has heard that the run of that snapshot was decided.
     pub has_committed: bool,
     pub battery: u8,
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
+    states: Vec<Vec<u8>>,
     handed: Option<Vec<u8>>,
     has_deliveries: bool,
     announcement: u16,
@@ -60,11 +60,6 @@ impl Preface {
     }
 }
 
-/// In the order of their numbers on the air.
-pub(super) fn rovers(fleet: &Fleet) -> impl Iterator<Item = StationId> {
-    (0..fleet.class().stations as StationId).filter(|&it| fleet.is_rover(it))
-}
-
 impl RelayState {
     pub fn new(fleet: &Arc<Fleet>, id: StationId) -> Option<RelayState> {
         let index = fleet.index_of(id)?;
@@ -74,12 +69,12 @@ impl RelayState {
             index,
             link_estimates: LinkEstimates::new(fleet.fence()?.fence(), index),
             replica: Replica::new(fleet.clone()),
-            bytes: None,
             has_committed: false,
             handed: None,
             battery: 0,
             run: 0,
             bundles: Vec::new(),
+            states: Vec::new(),
             has_deliveries: false,
             announcement: 0,
             _fixed: Fixed::station(),
@@ -120,9 +115,9 @@ impl RelayState {
 
     /// Takes the snapshot of a proposal. Returns its header, unless it cannot be read.
     pub fn hold(&mut self, proposal: &[u8]) -> Option<Header> {
-        let header = *self.replica.snapshot_of(proposal)?.header()?;
-        self.replica.follow(Some(proposal), false);
-        (self.bytes, self.has_committed) = (Some(proposal.to_vec()), false);
+        let replica = Replica::from_bytes(self.fleet.clone(), proposal)?;
+        let header = replica.header()?;
+        (self.replica, self.has_committed) = (replica, false);
         Some(header)
     }
 
@@ -130,7 +125,7 @@ impl RelayState {
     pub fn offer(&self, relay: &mut Relay) -> Option<()> {
         let key = key_of(self.replica.version());
         (key > relay.acceptors_holdings()?.snapshot).then_some(())?;
-        (relay.blob_buffer_mut()).offer(Kind::Replica.label(key), self.bytes.as_ref()?);
+        (relay.blob_buffer_mut()).offer(Kind::Replica.label(key), self.replica.bytes());
         Some(())
     }
 
@@ -145,13 +140,7 @@ impl RelayState {
         };
         newer(self, Kind::Replica).and_then(|it| self.hold(&it));
         self.handed = newer(self, Kind::Snapshot);
-        let version = self.replica.version();
-        let state = blob_buffer
-            .whole(Kind::State)
-            .find(|&(key, _)| key == key_of(version));
-        if let Some((version, (_, bytes))) = version.zip(state) {
-            self.replica.take_state(version, &bytes);
-        }
+        self.states = blob_buffer.whole(Kind::State).map(|it| it.1).collect();
         let bundles = blob_buffer.whole(Kind::Orders);
         self.bundles = Vec::from_iter(bundles.map(|(key, bytes)| (key as StationId, bytes)));
         self.has_deliveries = blob_buffer.has_deliveries();
@@ -161,7 +150,7 @@ impl RelayState {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
         self.has_committed |= is_decided;
-        (self.bundles, self.handed) = Default::default();
+        (self.bundles, self.states, self.handed) = Default::default();
     }
 
     fn id_of(&self, station: Index) -> StationId {
@@ -185,7 +174,7 @@ impl RelayState {
     }
 
     fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
-        let aliases = Vec::from_iter(rovers(&self.fleet));
+        let aliases = Vec::from_iter(self.fleet.aliased());
         let row = |(number, row)| Some((*aliases.get(usize::from(number))?, row));
         gather.rows().filter_map(row).collect()
     }
@@ -217,13 +206,20 @@ impl Drafter for RelayState {
         };
         let preface = postcard::to_allocvec(&preface).expect("plain data");
         let bundles = Vec::from_iter(self.bundles.iter().map(|(alias, bytes)| (*alias, &**bytes)));
-        let most = load.longest_proposal();
-        let draft = |it: &Replica| it.draft(run, &fixed, &rows, &bundles, &down, most);
+        let inputs = Inputs {
+            rows: &rows,
+            bundles: &bundles,
+            states: &Vec::from_iter(self.states.iter().map(Vec::as_slice)),
+            relays_down: &down,
+        };
+        let draft = |it: &Replica| {
+            let header = it.next_header(run, &fixed, &rows)?;
+            Ok(it.draft(header, inputs, load.longest_proposal()))
+        };
         let drafted = match (draft(&self.replica), &self.handed) {
             (Err(WhyNot::NeedsSnapshot), Some(bytes)) => {
-                let mut replica = self.replica.clone();
-                replica.take_snapshot(bytes);
-                draft(&replica)
+                let handed = Replica::from_bytes(self.fleet.clone(), bytes);
+                handed.map_or(Err(WhyNot::NeedsSnapshot), |it| draft(&it))
             }
             (drafted, _) => drafted,
         };
@@ -255,8 +251,8 @@ impl Drafter for RelayState {
 
     fn is_quorum(&self, text: &[u8], votes: &[Index]) -> bool {
         let ids = votes.iter().map(|&it| self.id_of(it));
-        let snapshot = Preface::split(text).and_then(|it| self.replica.snapshot_of(it.1));
-        (snapshot.and_then(|it| it.header().copied()))
-            .is_some_and(|it| it.is_quorum(self.fleet.link(), ids))
+        let replica =
+            Preface::split(text).and_then(|it| Replica::from_bytes(self.fleet.clone(), it.1));
+        (replica.and_then(|it| it.header())).is_some_and(|it| it.is_quorum(self.fleet.link(), ids))
     }
 }

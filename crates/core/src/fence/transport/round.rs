@@ -125,7 +125,6 @@ impl Round {
                 rover.enter(row);
                 member.offer(rover.acceptors_holdings()?.snapshot, &mut rover.blob_buffer);
                 let blobs = &rover.blob_buffer;
-                rover.needs_state = member.needs_state_from_its_cells();
                 let urgency = blobs.lacked().map(|it| member.urgency(it, blobs)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
                 rover.is_pressed = blobs.lacked().any(|it| it.kind == Kind::Announcement);
@@ -154,17 +153,15 @@ impl Round {
             self.report.heard.sort_unstable();
         } else {
             self.sealed_header = relay_state.as_mut().and_then(|it| it.hold(bytes));
-            let proposal = (row_cipher.zip(member))
-                .and_then(|(row_cipher, member)| row_cipher.open_proposal(bytes, &member.snapshot));
+            let proposal = row_cipher.and_then(|it| it.open_proposal(bytes));
             let (entries, down) = match &proposal {
                 Some(it) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
-                None => relay_state.and_then(|it| it.replica.summary(bytes)),
+                None => (self.sealed_header.and(relay_state)).map(|it| it.replica.summary()),
             }
             .unzip();
             self.proposal = proposal.map(Arc::new);
             self.progress.entries = entries.unwrap_or(0);
-            self.report.stall =
-                Some(entries.map_or(Stall::FetchingSnapshot, |_| Stall::TooFewVotes));
+            self.report.stall = Some(Stall::TooFewVotes);
             self.report.rovers_heard = Some(preface.rovers_heard);
             self.report.relays_heard = Some(preface.relays_heard);
             self.report.relays_down = down;

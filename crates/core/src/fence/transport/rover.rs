@@ -30,8 +30,6 @@ pub struct Rover {
     entry: Option<Vec<u8>>,
     /// What it says with its entry: how much it wants the blobs, and which results it lacks.
     pub(super) urgency: u8,
-    /// Whether it can commit only if another rover in its cells hands in the state.
-    pub(super) needs_state: bool,
     pub(super) ask: Option<Ask>,
     /// The oldest ask that its listeners have echoed.
     pub(super) asked: [u8; 3],
@@ -79,7 +77,6 @@ impl Rover {
             rover_scheduler: RoverScheduler::new(number, salt, layout.shape().colours),
             entry: None,
             urgency: 0,
-            needs_state: false,
             announcement: 0,
             is_pressed: false,
             ask: None,
@@ -228,13 +225,6 @@ impl Rover {
         }
     }
 
-    /// One that needs the state leaves every second cell to others, and all if its announcement is no news.
-    fn urgency_at(&self, listener: Index) -> u8 {
-        let is_spare = self.cells.range(..listener).count() % 2 == 1;
-        let leaves = self.needs_state && self.is_pressed;
-        self.urgency * u8::from(!(leaves && (is_spare || self.root_has_announcement())))
-    }
-
     /// Writes what it says at `offset` in the block, or returns None for filler.
     pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
         let out = Outgoing {
@@ -255,7 +245,7 @@ impl Rover {
     fn entry_for(&self, listener: Index) -> Option<frames::Entry> {
         let holdings = self.cells.get(&listener)?.holdings;
         Some(frames::Entry {
-            urgency: self.urgency_at(listener),
+            urgency: self.urgency,
             is_holder: holdings.has_announcement(self.announcement),
             row: self.entry.clone()?,
             ask: self.ask,

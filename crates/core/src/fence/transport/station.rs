@@ -12,7 +12,7 @@ use super::blob_buffer::BlobBuffer;
 use super::member::Member;
 use super::player::Player;
 use super::relay::Relay;
-use super::relay_state::{Preface, RelayState, rovers};
+use super::relay_state::{Preface, RelayState};
 use super::round::Round;
 use super::rover::Rover;
 use super::spread::Text;
@@ -221,7 +221,8 @@ impl Carrier for Fenced {
     }
 
     fn replica(&self) -> Option<Vec<u8>> {
-        self.relay_state.as_ref()?.bytes.clone()
+        let replica = &self.relay_state.as_ref()?.replica;
+        replica.header().map(|_| replica.bytes().to_vec())
     }
 
     fn hold_replica(&mut self, bytes: &[u8]) -> Option<Header> {
@@ -352,7 +353,11 @@ impl Carrier for Fenced {
             let byte = preface.holders.get(number / 8);
             byte.is_some_and(|it| it >> (number % 8) & 1 == 1)
         };
-        let rovers = (0..).zip(rovers(&self.fleet).map_while(|it| Some(row_cipher?.id_of(it))));
+        let rovers = (0..).zip(
+            self.fleet
+                .aliased()
+                .map_while(|it| Some(row_cipher?.id_of(it))),
+        );
         let stations = self
             .fleet
             .fence()

@@ -19,8 +19,11 @@ const OPEN_ROW_BITS: usize = 12;
 /// What a proposal needs for its head and its columns' codes.
 const HEAD_LEN: usize = 96;
 
-/// The room in a state for its run, the census's incumbency and the lengths of the others.
+/// The room in a state for its run and season, the census's incumbency and the lengths of the others.
 pub(crate) const STATE_HEAD_LEN: usize = 32;
+
+/// The epoch and the run that a state names to the relays.
+const PAGE_LEN: usize = 8;
 
 /// Receipts and bundles are padded to multiples of these.
 pub(crate) const RECEIPTS_STEP: usize = 128;
@@ -44,6 +47,8 @@ pub(crate) struct SealedLengths {
     pub longest_row: usize,
     /// With no more receipts than a run's senders leave.
     pub state: usize,
+    /// The most that its receipts may take. They then leave no room for orders.
+    pub receipts: usize,
     /// The longest, or 0 with no room for orders.
     pub bundle: usize,
     /// A state and a run's bundles.
@@ -60,7 +65,8 @@ impl Class {
         let values =
             ((self.input_bits + TERM_BITS).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS);
         let with_orders = |len: usize| if self.order_bytes > 0 { len } else { 0 };
-        let state = STATE_HEAD_LEN + self.state_bytes + with_orders(2 * RECEIPTS_STEP) + TAG_LEN;
+        let receipts = with_orders(2 * RECEIPTS_STEP);
+        let state = PAGE_LEN + STATE_HEAD_LEN + self.state_bytes + receipts + TAG_LEN;
         let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);
         let enclosures = state + bundles(MAX_SENDERS);
         let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
@@ -71,6 +77,7 @@ impl Class {
             usual_row: values + 2,
             longest_row: values + OPEN_BITS / 8 + with_orders(BID_BITS as usize / 8),
             state,
+            receipts: receipts + bundles(MAX_SENDERS),
             bundle: bundles(1),
             enclosures,
             proposal,

@@ -16,7 +16,7 @@ use self::order::{Order, OrderFate, OrderRefusal, Summary};
 use self::order_log::OrderLog;
 use self::owed::Owed;
 use crate::algorithms::ORDERS;
-use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Stage};
+use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
 use crate::snapshot::orders::{Item, Letter, Moment, Note, Receipt, content};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
@@ -41,6 +41,8 @@ pub(crate) struct Outbox {
     owed: Owed,
     /// The open orders that a lost disk had taken before. It may have had them carried, and their receipts.
     taken_before: Vec<OrderId>,
+    /// Who has said that it holds each open order to all. The snapshot has room to count only a few at once.
+    holders: Vec<(OrderId, Holders)>,
     /// It has a record of its own.
     #[serde(skip)]
     log: OrderLog,
@@ -250,7 +252,9 @@ impl Outbox {
             !letter.is_past(run) && !snapshot.holds_back(fleet, id, letter, carried)
         };
         let open = self.open.iter().filter(|it| {
+            let holders = latest.holders.iter().find(|own| own.0 == it.letter.id);
             it.taken <= run
+                && holders.is_none_or(|it| snapshot.has_any_but(fleet, &it.1))
                 && is_open(&it.letter)
                 && is_due(&it.letter, it.carried)
                 && !it.may_have_been_withdrawn(sender)
@@ -330,6 +334,7 @@ impl Outbox {
                     .filter(|it| it.letter.content() == dispatch.content)
                     .for_each(|it| it.carried = Some(dispatch.run)),
             }
+            self.count_holders(sender, dispatch);
         }
         for withdrawal in snapshot.dispatches(id).filter(|it| it.is_withdrawal()) {
             // An order is still open if a log that is lost withdrew it.
@@ -354,6 +359,27 @@ impl Outbox {
         });
         self.owed.settle(id, proposal, snapshot);
         self.log.age(next_run);
+    }
+
+    /// Adds the holders that a `dispatch` shows to those that earlier ones have.
+    fn count_holders(&mut self, sender: Sender<'_>, dispatch: &Dispatch) {
+        let open = self
+            .open
+            .iter()
+            .find(|it| it.letter.content() == dispatch.content);
+        let (Stage::Counting(more), Some(id)) = (&dispatch.stage, open.map(|it| it.letter.id))
+        else {
+            return;
+        };
+        if self.holders.iter().all(|it| it.0 != id) {
+            self.holders.push((id, Holders::default()));
+        }
+        let own = self.holders.iter_mut().find(|it| it.0 == id);
+        let holders = &mut own.expect("it has just been added").1;
+        holders.add(sender.fleet, more.ids());
+        if let Some(unconfirmed) = holders.unconfirmed(sender.fleet, sender.snapshot) {
+            self.deliver(dispatch, unconfirmed);
+        }
     }
 
     fn deliver(&mut self, dispatch: &Dispatch, unconfirmed: u16) {
@@ -476,7 +502,9 @@ impl Outbox {
                 false => self.open.push_back(open),
             }
         }
-        (self.taken_before).retain(|&id| self.open.iter().any(|it| it.letter.id == id));
+        let is_open = |id| self.open.iter().any(|it| it.letter.id == id);
+        self.taken_before.retain(|&id| is_open(id));
+        self.holders.retain(|it| is_open(it.0));
     }
 
     /// Changes the fate of orders that are no longer offered.
