@@ -300,7 +300,8 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
-    stations.retain(|id, _| !(6..16).contains(id));
+    // The rovers are the first six.
+    stations.retain(|id, _| !(6..22).contains(id));
     let abort = &play_through(dir, 5)["abort"];
     let told = [
         &abort["reason"],
@@ -309,7 +310,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     ];
     assert_eq!(
         json!(told),
-        json!(["too-few-rovers", 6, stations.len() - 6])
+        json!(["too-few-relays", 6, stations.len() - 6])
     );
     dir.says(
         "status fleet/station-1",

@@ -134,6 +134,13 @@ impl Start {
     }
 }
 
+impl Electorate {
+    /// The greater got the vote later. Within one epoch it has only ever passed from rovers to fixed stations.
+    pub(super) fn rank(self) -> (u32, bool) {
+        (self.epoch, self.is_fixed)
+    }
+}
+
 impl Membership {
     /// Whether it has that one.
     pub fn includes(&self, epoch: u32) -> bool {

@@ -223,8 +223,7 @@ impl Epoch {
             Some(both) => both,
             None => (self.floor, None),
         };
-        // Within one epoch the vote has only ever passed from its rovers to its fixed stations.
-        match (voters.epoch, voters.is_fixed).cmp(&(self.floor.epoch, self.floor.is_fixed)) {
+        match voters.rank().cmp(&self.floor.rank()) {
             Ordering::Less => (self.floor, None),
             // A floor may ask for more than the usual quorum, but only until that has been met once.
             Ordering::Equal => (voters.min(self.floor), joining),

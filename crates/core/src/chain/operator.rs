@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use super::{Electorate, Epoch, Header};
-use crate::Run;
+use crate::{Run, StationId};
 
 /// The whole runs between handing a station an announcement and that epoch's first run.
 #[derive(Clone, Copy, Debug)]
@@ -18,9 +18,11 @@ pub struct Allowance {
 
 /// An epoch that might never commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the rovers of epoch {epoch} may have the vote, so keep {lacking} more of them for now")]
+#[error(
+    "the voters of epoch {epoch} may still have the vote, so keep {lacking} more of them for now"
+)]
 pub struct TooFewLeft {
-    /// Its rovers may have the vote.
+    /// Its voters may have the vote.
     pub epoch: u32,
     /// The new epoch is this many short of their quorum.
     pub lacking: usize,
@@ -30,7 +32,7 @@ impl Epoch {
     /// Takes its parent's `floor`, or the voters of any snapshot that a station has `committed` since. A later
     /// snapshot only lets more be changed.
     ///
-    /// The rovers of `earlier` epochs, the parent's among them, may have got the vote too. It returns those that
+    /// The voters of `earlier` epochs, the parent's among them, may have got the vote too. It returns those that
     /// still may, and fails unless this epoch keeps a quorum of each, and of its floor.
     pub fn take_voters(
         &mut self,
@@ -39,12 +41,12 @@ impl Epoch {
         committed: Option<&Header>,
     ) -> Result<Vec<Electorate>, TooFewLeft> {
         let seen = committed.map(|it| it.joining.unwrap_or(it.voters));
-        self.floor = seen.filter(|it| it.epoch >= floor.epoch).unwrap_or(floor);
-        // The rovers of an epoch that the fleet has left can no longer get the vote.
+        self.floor = seen.filter(|it| it.rank() >= floor.rank()).unwrap_or(floor);
+        // The voters of an epoch that the fleet has left can no longer get the vote.
         let reached = committed.map_or(0, |it| it.epoch);
-        earlier.retain(|it| it.epoch > self.floor.epoch && it.epoch >= reached);
+        earlier.retain(|it| it.rank() > self.floor.rank() && it.epoch >= reached);
         for &voters in [self.floor].iter().chain(&earlier) {
-            if let margin @ ..0 = self.margin(voters, self.ids()) {
+            if let margin @ ..0 = self.margin(voters, 0..self.rovers.len() as StationId) {
                 let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
                 return Err(TooFewLeft { epoch, lacking });
             }

@@ -124,15 +124,16 @@ impl Daemon {
         let is_new =
             identity.card.roster.joined.contains_key(&identity.id()) && !identity.is_entered();
         let has_lost_store = is_rover && is_restart && !is_new && !folder.store().exists();
-        let save_error = store.prepare().err();
-        if !is_restart {
+        let has_store = is_rover || identity.fleet.may_vote(identity.id());
+        let save_error = has_store.then(|| store.prepare().err()).flatten();
+        if has_store && !is_restart {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.
             drop(
                 first_write(&identity.fleet, identity.id(), &store).and_then(|it| store.save(&it)),
             );
         }
         // Up to 0.14.0 no fixed station voted, so one that has saved no vote has lost none.
-        let blank = (folder.mark_voter() && is_restart).then(|| first_replica(&store));
+        let blank = (has_store && folder.mark_voter() && is_restart).then(|| first_replica(&store));
         if blank.is_some_and(|it| it.is_ok_and(|it| !it.is_empty() && store.save(&it).is_ok())) {
             node.vouch_for_no_vote();
         }
