@@ -57,6 +57,9 @@ impl<F: Nor> Rover<F> {
         if self.is_shut_out {
             return Err("the rover is shut out of its fleet".into());
         }
+        if self.changes.awaits_epoch() {
+            return Err("the rover has yet to hear that its epoch is in force".into());
+        }
         if self.store.may_have_forgotten(input)? {
             return Err(FORGOTTEN.into());
         }

@@ -12,7 +12,7 @@ use quiet_mesh_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::store::{CONFIRMED, PAPERS};
+use crate::store::{AWAITED, CONFIRMED, PAPERS};
 use crate::{Error, FlashStore, Nor, Vault};
 
 const SIGNATURE_LEN: usize = 64;
@@ -60,6 +60,9 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
     };
     let held = vec![papers.save(&store, Some(outfit.keys), outfit.recipient)?];
     papers.fleet(outfit.id, catalog)?;
+    if outfit.is_awaited {
+        store.commit([(AWAITED, &held[0].serial.to_le_bytes()[..])].into())?;
+    }
     let (id, has_run) = (outfit.id, false);
     Vault::new(flash).save(&Identity { id, has_run, held })
 }
@@ -128,7 +131,7 @@ impl Identity {
         let pending = Pending {
             epoch: read(announcement.split_last_chunk::<SIGNATURE_LEN>()?.0)?,
             standing: match confirmed.is_some_and(|it| it == held.serial.to_le_bytes()) {
-                true => Standing::Confirmed,
+                true => Standing::Committed,
                 false => Standing::Offered,
             },
             has_keys: held.keys.is_some(),

@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::change::{Changeover, Heard, Source};
+use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::{
     Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Plan, Planning, Run,
     RunTimes, Serial, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
@@ -13,7 +13,7 @@ use quiet_mesh_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::{Held, Identity};
-use crate::store::{CONFIRMED, PROOF};
+use crate::store::{AWAITED, CONFIRMED, PROOF};
 use crate::{Error, FlashStore, Nor, Vault};
 
 /// A proof of the clock that is under way. A board that restarts for every run would never end one in memory.
@@ -35,7 +35,7 @@ pub struct Rover<F: Nor> {
     vault: Vault<F>,
     identity: Identity,
     fleet: Arc<Fleet>,
-    changes: Changeover,
+    pub(crate) changes: Changeover,
     proof: ClockProof,
     /// The run of the clock's last reading.
     last_read: Option<Run>,
@@ -75,6 +75,7 @@ impl<F: Nor> Rover<F> {
             random,
         };
         rover.resume_proof();
+        (rover.changes).await_epoch(rover.is_marked_awaited());
         rover.hold_pending()?;
         Ok(rover)
     }
@@ -92,6 +93,11 @@ impl<F: Nor> Rover<F> {
         while let Some(write) = self.node.poll_write(&self.store) {
             self.node.written(self.store.put(&write).is_ok());
         }
+    }
+
+    fn is_marked_awaited(&self) -> bool {
+        let mark = self.store.read(AWAITED).ok().flatten();
+        mark.is_some_and(|it| it == self.identity.held[0].serial.to_le_bytes())
     }
 
     /// A proof that cannot be read only begins anew.
@@ -125,7 +131,7 @@ impl<F: Nor> Rover<F> {
         let (pending, announcement) = self.identity.pending(&self.store).unzip();
         let abridged = announcement.map(|it| self.common_text().map(|known| abridge(&it, &known)));
         self.changes
-            .hold(pending, &abridged.transpose()?.unwrap_or_default());
+            .hold(pending, &[], &abridged.transpose()?.unwrap_or_default());
         self.changes.follow(&mut self.node);
         Ok(())
     }
@@ -136,21 +142,21 @@ impl<F: Nor> Rover<F> {
 
     /// An announcement that is false, is no news or finds the store full changes nothing.
     fn take(&mut self, heard: Heard) -> Option<()> {
-        let (bytes, is_in_beacon) = heard.decode()?;
+        let (bytes, is_committed) = heard.decode()?;
         let announcement = unabridge(&bytes, &self.common_text().ok()?)?;
         drop(bytes);
         let new = self.identity.check(&announcement)?;
-        let source = self.changes.weigh(&new, is_in_beacon, &self.node).ok()??;
+        let source = self.changes.weigh(&new, is_committed, &self.node).ok()??;
         let disks = (&mut self.vault, &self.store);
         let taken = self.identity.take(announcement, disks, &self.catalog);
-        if taken.is_ok() && source != Source::Offer {
-            self.save_confirmation(new.serial);
+        if taken.is_ok() && new.standing(source) == Standing::Committed {
+            self.save_commit(new.serial);
         }
         self.hold_pending().ok()
     }
 
     /// After a full store has failed at that, a start waits for the epoch's beacon.
-    fn save_confirmation(&self, serial: Serial) {
+    fn save_commit(&self, serial: Serial) {
         let bytes = serial.to_le_bytes();
         if self
             .store
@@ -170,7 +176,10 @@ impl<F: Nor> Rover<F> {
         for heard in self.changes.take_heard(&mut self.node) {
             self.take(heard);
         }
-        (self.changes.confirmed()).inspect(|it| self.save_confirmation(it.epoch.serial));
+        (self.changes.committed()).inspect(|it| self.save_commit(it.epoch.serial));
+        if !self.changes.awaits_epoch() && self.is_marked_awaited() {
+            _ = self.store.commit([(AWAITED, &[][..])].into());
+        }
         // The fleet's word proves the time too.
         let run = self.proof.sure_run.max(self.node.heard_run().unwrap_or(0));
         if let Some(keys) = &mut self.identity.held[0].keys
@@ -182,7 +191,7 @@ impl<F: Nor> Rover<F> {
         self.save_proof()
     }
 
-    /// Goes on to the confirmed epoch, if the run that is open at `now` is played in it. Returns whether it has.
+    /// Goes on to the committed epoch, if the run that is open at `now` is played in it. Returns whether it has.
     fn change_over(&mut self, now: Time) -> Result<bool, Error> {
         let slot = self.fleet.timing().slots_per_run;
         let open_run = match now {
@@ -238,13 +247,7 @@ fn changeover(identity: &Identity, fleet: &Arc<Fleet>, salt: u64) -> Changeover 
     let (timing, held) = (fleet.timing().clone(), &identity.held[0]);
     let key = &held.recipient.courier_key;
     let courier = Courier::new(timing, identity.id, salt, key, held.serial, None);
-    Changeover::new(
-        fleet.clone(),
-        identity.id,
-        held.serial,
-        held.shift_ns,
-        Some(courier),
-    )
+    Changeover::new(fleet.clone(), identity.id, held.serial, Some(courier))
 }
 
 impl<F: Nor> Host for Rover<F> {

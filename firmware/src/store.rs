@@ -34,8 +34,11 @@ const FORGOTTEN: u8 = 131;
 /// A proof of the clock that is under way.
 pub(crate) const PROOF: Key = (132, 0);
 
-/// The serial of the last epoch to be confirmed.
+/// The serial of the last epoch to be committed.
 pub(crate) const CONFIRMED: Key = (PROOF.0, 1);
+
+/// That of an epoch which the rover was flashed with, until it has heard that to be in force.
+pub(crate) const AWAITED: Key = (PROOF.0, 2);
 
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.

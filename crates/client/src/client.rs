@@ -301,11 +301,11 @@ impl Client {
             }
         }
         Ok(RunHistory {
+            skipped: status.numbering(),
             fleet: status.fleet,
             station: status.station,
             roster: self.roster()?,
             last_run: status.last_run,
-            skipped: status.skipped,
             runs,
         })
     }

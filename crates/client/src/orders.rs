@@ -254,7 +254,7 @@ impl Client {
         orders.sort_by_key(|order| (order.given.unwrap_or(order.run), order.place));
         let mut seen = HashSet::new();
         orders.retain(|order| seen.insert(order.identity()));
-        let numbering = self.status()?.skipped;
+        let numbering = self.status()?.numbering();
         let aged = |order: CarriedOrder| CarriedOrder {
             stale,
             ..order.aged(last_run, &numbering)

@@ -71,6 +71,9 @@ pub struct Status {
     /// The numbers that it knows no run to have had.
     #[serde(default)]
     pub skipped: quiet_mesh_core::Numbering,
+    /// When it knows the fleet to have rested. The numbers between those runs were none either.
+    #[serde(default)]
+    pub rests: Vec<quiet_mesh_core::Rest>,
     /// Whether the station has yet to commit a run that shows it to own its row.
     pub recovering: bool,
     /// Whether the last write failed, or the store can take no more.
@@ -251,5 +254,14 @@ impl From<Time> for StationClock {
 impl From<StationClock> for Time {
     fn from(StationClock { run, slot }: StationClock) -> Self {
         run.map_or(Time::BeforeFirstRun, |run| Time::At { run, slot })
+    }
+}
+
+impl Status {
+    /// Which numbers it knows to have been runs.
+    pub fn numbering(&self) -> quiet_mesh_core::Numbering {
+        let mut numbering = self.skipped.clone();
+        numbering.rests.clone_from(&self.rests);
+        numbering
     }
 }

@@ -264,6 +264,7 @@ impl Account {
             committed,
             snapshot: self.snapshot.version(fleet),
             caveat: self.caveat,
+            holds_command: false,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
         };
         if let Some(Caveat::Behind(_)) = entry.caveat {

@@ -35,7 +35,7 @@ pub use algorithms::{
     RunContext, Stateful,
 };
 pub use basics::clock_proof::{ClockProof, ClockStep, RUNS_OF_PROOF};
-pub use basics::numbering::{Numbering, RunCount};
+pub use basics::numbering::{Numbering, Rest, RunCount};
 pub use basics::origin::{FarFromOrigin, Origin};
 pub use basics::place::{FULL_RANGE, Place};
 pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};

@@ -23,7 +23,9 @@ fn a_fence_keeps_to_one_line_of_epochs_and_meets_again_after_every_storm() {
         "changes that met a rival",
         "kills at a write",
         "beacons that a search found",
-        "lost stores",
+        "lost stores of rovers",
+        "lost stores of relays",
+        "forced changes",
         "disks put back",
     ] {
         assert!(sweep.coverage.contains_key(what), "no {what}");
@@ -41,17 +43,9 @@ fn a_seed_plays_the_same_twice() {
     assert!(first.len() > 20 && first == second);
 }
 
-/// Several of these seeds fail, so that a change of the frames does not hide it.
 #[test]
-#[should_panic(expected = "two rival epochs have begun")]
-fn known_issue_with_no_fence_only_one_of_two_rivals_begins() {
-    for seed in (59..400).chain(0..59) {
-        let failures = Trial {
-            seed,
-            ..trial(false)
-        }
-        .play::<MemoryStore>()
-        .failures();
-        assert_eq!(failures, [""; 0], "seed {seed}");
-    }
+fn so_does_a_fleet_with_no_fence() {
+    let sweep = Sweep::of::<MemoryStore>(trial(false), 0..60, || ());
+    assert!(sweep.passed(), "{sweep}");
+    assert!(sweep.coverage.contains_key("changes that met a rival"));
 }

@@ -22,8 +22,8 @@ pub use daemon::{Daemon, Stopper};
 pub use first_run::first_run_of_fleet;
 pub use fleet::{
     Installed, NewEpoch, OperatorFolder, OperatorFolders, Parent, RadioClock, Recovery, Roster,
-    RosterChanges, Secret, Turn, WITH_OLD_FOLDERS, announce, catch_up, check_time_to_spread,
-    epoch_of, epochs_held, fleet_of, hand_announcement, install_epoch, mark_next_epoch, outfit_of,
+    RosterChanges, Secret, Turn, WITH_OLD_FOLDERS, announce, catch_up, epoch_of, epochs_held,
+    fleet_of, hand_announcement, install_epoch, mark_next_epoch, note_in_force, outfit_of,
     provision, random_secret, ratchet_beside, replace_lost_epochs, station_of, trial_announcement,
     unspread_epochs,
 };

@@ -75,7 +75,7 @@ impl Outcomes {
             Some(run) => client.run(run)?,
             None => client.latest_run()?,
         };
-        self.show(report, &status.skipped, || Ok(Names(client.roster()?)))
+        self.show(report, &status.numbering(), || Ok(Names(client.roster()?)))
     }
 
     /// A station whose disk is read-only has no socket. What it has saved can still be told.
@@ -112,7 +112,7 @@ impl Outcomes {
             print_json(&report)?;
         } else if report.status == RunStatus::NoRecord && numbering.skips(report.run) {
             print(format!(
-                "no run had the number {}: a new epoch skipped it",
+                "no run had the number {}: the fleet rested, or a new epoch skipped it",
                 report.run
             ))?;
         } else {

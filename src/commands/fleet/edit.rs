@@ -54,6 +54,11 @@ impl Edit {
         };
         match change {
             Change::Status { .. } => {}
+            Change::Force { .. } => {
+                let (left, risks) = super::forcing::plan(via)?;
+                (edit.changes.voters, edit.crew) = (Some(left), risks);
+                edit.changes.without_old_quorum = true;
+            }
             Change::Season { .. } => edit.changes.new_season = true,
             Change::Retire { ids, .. } => {
                 let ids = ids.iter().map(|it| last.find(it));
@@ -87,6 +92,7 @@ impl Edit {
                 edit.crew =
                     to.lay_fence((survey, unsurveyed), via, &target.fleet, target.dry_run)?;
                 edit.take_scenario(via)?;
+                edit.move_vote_first(last);
             }
             Change::Apply {
                 new,
@@ -121,7 +127,8 @@ impl Edit {
 
     /// Whether the scenario is as it was.
     pub fn is_empty(&self) -> bool {
-        self.before.as_ref() == self.after.as_ref().map(|it| &it.survey.scenario)
+        self.changes.voters.is_none()
+            && self.before.as_ref() == self.after.as_ref().map(|it| &it.survey.scenario)
     }
 
     fn scenario(&mut self) -> Result<&mut Kept> {
@@ -146,6 +153,20 @@ impl Edit {
         (self.wanted, self.site) = (roster_of(scenario)?, site);
         self.warnings.extend(warnings);
         Ok(())
+    }
+
+    /// Relays that are shut out have no vote on that. So if the rest would have few to spare, this change only
+    /// passes the vote to them, and those that are to leave vote until it has.
+    fn move_vote_first(&mut self, last: &Roster) {
+        let (link, next) = (last.link(), Vec::from_iter(self.wanted.link().voters()));
+        let (staying, leaving): (Vec<_>, Vec<_>) = link.voters().partition(|id| next.contains(id));
+        let spare = link.margin(link.electorate(), staying.iter().copied());
+        if last.fence.is_some() && !leaving.is_empty() && spare < (staying.len() / 5) as isize {
+            (self.wanted, self.changes.voters) = (last.clone(), Some(staying));
+            let kept = self.after.iter_mut().zip(&self.before);
+            kept.for_each(|(after, before)| after.survey.scenario = before.clone());
+            self.crew = vec!["No relay is freed yet: this passes the vote to those that stay. Repeat this command once a run has committed with it.".into()];
+        }
     }
 
     fn reinstate(&mut self, id: StationId, via: &Via) -> Result<()> {

@@ -53,6 +53,11 @@ pub enum Change {
         /// The new name
         name: String,
     },
+    /// Give the vote to the relays that are left, once most are destroyed. It can undo runs, so try --dry-run first
+    Force {
+        #[command(flatten)]
+        fleet: Target,
+    },
     /// Close the season and begin the next. Tallies and state start again, and the old results stay
     Season {
         #[command(flatten)]
@@ -128,6 +133,7 @@ impl Change {
         | Change::Stolen { fleet, .. }
         | Change::Retire { fleet, .. }
         | Change::Rename { fleet, .. }
+        | Change::Force { fleet }
         | Change::Season { fleet }
         | Change::Voters { fleet, .. }
         | Change::Move { fleet, .. }

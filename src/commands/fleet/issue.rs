@@ -8,7 +8,7 @@ use quiet_mesh_core::change::Refusal;
 use quiet_mesh_core::{Allowance, Catalog, Run, StationId};
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, OperatorFolders, Roster, Secret, hand_announcement,
-    random_secret, trial_announcement,
+    note_in_force, random_secret, trial_announcement,
 };
 
 use super::changes::EpochDifference;
@@ -20,7 +20,7 @@ use super::outcome::{Outcome, Stage};
 use super::repeats::{asked, earlier, has_theft, is_done, pin};
 use super::request::{self, Request};
 use super::service::{LostService, less_the_retired};
-use super::via::{Via, lost_quorum, too_few_relays, too_few_rovers};
+use super::via::{Via, lost_quorum, no_quorum};
 use super::waiting::{Place, RUNS_AWAITED, await_commit, await_run, await_turn};
 
 /// A station that refuses a change more often than this has more than a rival in the way.
@@ -49,7 +49,9 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
             await_run(&via, target)?;
             continue;
         }
-        via.check_is_with_fleet()?;
+        if !matches!(change, Change::Force { .. }) {
+            via.check_is_with_fleet()?;
+        }
         let step = match step(&mut change, &mut via, &folders) {
             // A rival has reached the station since it was read, or has begun. The next look finds that.
             Err(error)
@@ -68,6 +70,11 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
                 place.leave();
                 outcome.report(&change, &via)?;
                 if !target.wait || await_commit(&via, &outcome.roster)? {
+                    if target.wait || outcome.stage == Stage::InForce && !target.dry_run {
+                        outcome
+                            .new_folders()
+                            .for_each(|it| note_in_force(&it.1, outcome.roster.epoch));
+                    }
                     let folder = outcome.folder.filter(|_| !target.dry_run);
                     return Ok(folder.iter().try_for_each(|it| request::note_told(it))?);
                 }
@@ -161,7 +168,8 @@ fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result
 }
 
 /// The draft of a theft that is to take the place of the `pending` change, and what to say of that. Any other
-/// command waits. So does a theft that would gain nothing, or would leave another thief in.
+/// command waits, unless it is forced. So does a theft if a run may be about to commit the other, or if it would
+/// leave another thief in.
 fn go_ahead(
     change: &Change,
     via: &Via,
@@ -174,23 +182,27 @@ fn go_ahead(
             epoch, first_run, ..
         },
     ) = (&via.parent.roster, pending);
-    if !matches!(change, Change::Stolen { .. }) || !pending.has_operator_key_of(last) {
+    let is_forced = matches!(change, Change::Force { .. });
+    if !matches!(change, Change::Stolen { .. }) && !is_forced || !pending.has_operator_key_of(last)
+    {
         return Ok(None);
     }
+    // Runs that commit without it show that no quorum holds it.
+    let is_passed_over =
+        (via.status.last_commit).is_some_and(|it| it.run >= *first_run && it.command.is_none());
+    let is_in_time = |it: &Draft| it.roster.first_run <= *first_run || is_passed_over;
     // Rovers that are stolen together go out together, unless that would leave no quorum.
-    if pending.is_theft && pending.new_hardware().is_empty() {
+    if !is_forced && pending.is_theft && pending.new_hardware().is_empty() {
         let both = Draft::of(change, via, folders, &pending.retired).ok();
         let note = format!("This takes the place of epoch {epoch}, and shuts its rovers out too.");
-        return Ok(both
-            .filter(|it| it.roster.first_run <= *first_run)
-            .map(|it| (it, note)));
+        return Ok(both.filter(is_in_time).map(|it| (it, note)));
     }
     let draft = Draft::of(change, via, folders, &[])?;
-    let is_sooner = !pending.is_theft && draft.roster.first_run < *first_run;
+    let goes_first = is_forced || !pending.is_theft && is_in_time(&draft);
     let note = format!(
         "This goes ahead of epoch {epoch}, which was due with run {first_run}. Once this is in force that is dropped, with any folders that it made, so repeat its command then."
     );
-    Ok(is_sooner.then_some((draft, note)))
+    Ok(goes_first.then_some((draft, note)))
 }
 
 /// A note, if `provision` has made a later epoch that the station lacks. Another station may have it.
@@ -319,9 +331,8 @@ fn describe(change: &Change, edit: &Edit, roster: &Roster, via: &Via) -> Result<
     }
     let mut warnings = edit.warnings.clone();
     warnings.extend(
-        loss.into_iter()
-            .chain(too_few_rovers(via))
-            .chain(too_few_relays(via)),
+        loss.or_else(|| no_quorum(via))
+            .filter(|_| !roster.is_forced),
     );
     let mut difference = EpochDifference::between(last, roster)?;
     if edit.site != via.parent.site || roster.fence != last.fence {

@@ -4,6 +4,7 @@ mod changes;
 mod edit;
 mod errands;
 mod field;
+mod forcing;
 mod ground;
 mod hiding;
 mod issue;

@@ -31,7 +31,7 @@ pub(super) struct Outcome {
     /// Its folder, if these folders made it for the change.
     pub folder: Option<PathBuf>,
     pub request: Request,
-    stage: Stage,
+    pub stage: Stage,
     /// Whether no epoch was needed, since an earlier one has the change.
     is_repeat: bool,
 }
@@ -64,6 +64,13 @@ impl Outcome {
         }
     }
 
+    /// Those that it has made for new hardware, and that are still there.
+    pub fn new_folders(&self) -> impl Iterator<Item = (StationId, Folder)> {
+        let folder = |id| Some((id, Folder::of(self.folder.as_ref()?, id)));
+        let new = self.roster.new_hardware().into_iter().filter_map(folder);
+        new.filter(|it| it.1.path().exists())
+    }
+
     pub fn report(&self, change: &Change, via: &Via) -> Result<()> {
         let (
             Roster {
@@ -71,9 +78,7 @@ impl Outcome {
             },
             request,
         ) = (&self.roster, &self.request);
-        let folder = |id| Some((id, Folder::of(self.folder.as_ref()?, id)));
-        let new = self.roster.new_hardware().into_iter().filter_map(folder);
-        let new = Vec::from_iter(new.filter(|it| it.1.path().exists()));
+        let new = Vec::from_iter(self.new_folders());
         let errand = |(id, folder): &(StationId, Folder)| {
             let place = (request.places.get(id)).map_or(String::new(), |it| format!(" at {it}"));
             format!(
@@ -107,9 +112,10 @@ impl Outcome {
         let wait_s = (first_run + 1).saturating_sub(via.next_run()?) * via.parent.roster.period_s();
         lines.push(match self.stage {
             Stage::Tried => format!("Nothing has been changed. This would be due with run {first_run}."),
+            Stage::UnderWay if self.roster.is_forced => format!("That station passes it on as epoch {epoch}. Each that hears of it plays it from run {first_run}."),
             Stage::InForce => "It is in force at that station.".into(),
             Stage::UnderWay => format!(
-                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if most of the fleet hears it. `quiet-mesh fleet status` shows when it has begun."
+                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if a run commits it by then. `quiet-mesh fleet status` shows when it has begun."
             ),
         });
         if let (Change::Stolen { .. }, Stage::UnderWay, [(id, _)]) = (change, self.stage, &new[..])

@@ -5,13 +5,13 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, RadioClock, Recovery, catch_up, check_time_to_spread,
-    epoch_of, epochs_held, hand_announcement, install_epoch, mark_next_epoch, ratchet_beside,
-    replace_lost_epochs, station_of,
+    Folder, Installed, OperatorFolder, RadioClock, Recovery, catch_up, epoch_of, epochs_held,
+    hand_announcement, install_epoch, mark_next_epoch, ratchet_beside, replace_lost_epochs,
+    station_of,
 };
 use serde_json::json;
 
-use super::via::{last_run_with_fleet, next_run_of};
+use super::via::last_run_with_fleet;
 use crate::commands::terminal::print;
 
 #[derive(Debug, clap::Args)]
@@ -21,7 +21,7 @@ pub struct Rekey {
     /// What `provision --after` wrote: the whole folder, this station's in it, or the announcement
     #[arg(long, value_name = "PATH")]
     from: PathBuf,
-    /// State that the other stations have this announcement already, so it needs no time to spread
+    /// State that the other stations have this announcement already, and that a run has committed it
     #[arg(long)]
     catch_up: bool,
     /// Print JSON
@@ -44,7 +44,9 @@ impl Rekey {
             let next = next.with_context(|| format!("cannot install {}", from.display()))?;
             let advice = match self.catch_up {
                 true => "The station begins it then, whether or not the others do",
-                false => "The station passes it on over the air, and its status shows who has it",
+                false => {
+                    "It takes force once a run has committed it. The station passes it on, and its status shows who has it"
+                }
             };
             (next, advice.to_owned())
         } else {
@@ -74,7 +76,7 @@ impl Rekey {
         file: &Path,
         catalog: &Catalog,
     ) -> Result<Installed> {
-        let (bytes, next_run) = (fs::read(file)?, next_run_of(folder));
+        let bytes = fs::read(file)?;
         let installed = if self.catch_up {
             let runs = last_run_with_fleet(folder, catalog);
             let fresh = ratchet_beside(file, &bytes);
@@ -92,9 +94,6 @@ impl Rekey {
                 !is_silent || epochs_held(folder, catalog)?[0].lost_cover().is_some(),
                 "this station is silent, so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up"
             );
-            if let Some(next_run) = next_run {
-                check_time_to_spread(folder, &bytes, next_run, catalog)?;
-            }
             hand_announcement(folder, &bytes, catalog)
         };
         // A station that it shuts out must learn that too.

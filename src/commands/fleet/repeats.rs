@@ -59,6 +59,7 @@ pub(super) fn pin(change: &mut Change, via: &Via, folders: &OperatorFolders) -> 
 pub(super) fn asked(change: &Change, roster: &Roster) -> Result<Option<String>> {
     Ok(match change {
         Change::Status { .. } => None,
+        Change::Force { .. } => Some("force".into()),
         Change::Season { .. } => Some("season".into()),
         Change::Add { positions, .. } => with_content("add", positions),
         Change::Apply { new, .. } => with_content("apply", new),
@@ -122,6 +123,9 @@ pub(super) fn is_done(
         (Change::Status { .. }, _) | (_, None) => false,
         (Change::Season { .. }, Some(made)) => {
             is_untold(made.path()) && made.roster.season == last.season
+        }
+        (Change::Force { .. }, Some(made)) => {
+            made.roster.serial() == last.serial() && via.has_committed()
         }
         (Change::Apply { .. }, Some(made)) => made.roster.serial() == last.serial(),
         // A move that has been told is repeated in order to free the old ground's relays.

@@ -110,6 +110,18 @@ impl<'a> Via<'a> {
         })
     }
 
+    /// Whether the last run that the fleet played has committed at the station.
+    pub fn has_committed(&self) -> bool {
+        let played = self.status.last_run.map(|it| it - it % self.runs(1));
+        played.is_some() && self.status.last_commit.map(|it| it.run) >= played
+    }
+
+    /// The fixed stations that it heard of in that run, and the rest.
+    pub fn fixed_stations(&self) -> Option<(Vec<StationId>, Vec<StationId>)> {
+        let played = self.status.last_run.map(|it| it - it % self.runs(1))?;
+        fixed_stations(&self.folder, played, self.catalog)
+    }
+
     pub fn check_is_with_fleet(&self) -> Result<()> {
         ensure!(
             self.is_with_fleet || !self.status.silent && self.status.last_run.is_none(),
@@ -173,17 +185,22 @@ pub(super) fn last_run_with_fleet(folder: &Folder, catalog: &Catalog) -> Option<
 
 /// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
 fn has_most_relays(folder: &Folder, last_run: Run, catalog: &Catalog) -> bool {
-    relays_heard(folder, last_run, catalog).is_some_and(|(heard, all)| 2 * heard > all)
+    fixed_stations(folder, last_run, catalog)
+        .is_some_and(|(heard, unheard)| heard.len() > unheard.len())
 }
 
-/// How many fixed stations it has heard of then, and how many the fence has.
-fn relays_heard(folder: &Folder, last_run: Run, catalog: &Catalog) -> Option<(usize, usize)> {
+/// Those that it has heard of then, and the rest.
+fn fixed_stations(
+    folder: &Folder,
+    last_run: Run,
+    catalog: &Catalog,
+) -> Option<(Vec<StationId>, Vec<StationId>)> {
     let FenceReport { run, upkeep, .. } = folder.client().fence().ok()??;
     let (fleet, _) = fleet_of(folder, catalog).ok().filter(|_| run >= last_run)?;
     let all = &fleet.fence()?.fence().stations;
     let is_heard =
         |id| !upkeep.cut_off.contains(&id) && upkeep.down.iter().all(|it| it.station != id);
-    Some((all.iter().filter(|it| is_heard(it.id)).count(), all.len()))
+    Some(all.iter().map(|it| it.id).partition(|&id| is_heard(id)))
 }
 
 /// Whether each station of `roster` has been in one of the last runs that the rover `via` committed in that epoch.
@@ -231,37 +248,32 @@ pub(super) fn has_every_result(client: &Client, via: &Via, from: Run) -> bool {
     (from..end).all(|it| it % via.runs(1) > 0 || decided.contains(&it))
 }
 
-/// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
+/// A warning, if `next` keeps no quorum of the voters that `via` last heard.
 pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
     let last = via.status.last_commit.filter(|it| it.epoch <= next.epoch)?;
-    let ((run, excluded), link) = (via.last_census()?, next.link());
-    let members = link.ids().filter(|id| !excluded.contains(id));
-    let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);
+    let (voters, link) = (last.joining.unwrap_or(last.voters), next.link());
+    let (run, absent) = match voters.is_fixed {
+        true => (via.status.last_run?, via.fixed_stations()?.1),
+        false => via.last_census()?,
+    };
+    let lacking = -link.margin(voters, next.ids().filter(|id| !absent.contains(id)));
     (lacking > 0).then(|| {
         format!(
-            "every run will abort until {lacking} of the rovers that were not in run {run} are on the air: {excluded:?}"
+            "no run can commit this until {lacking} of the stations that were not in run {run} are on the air: {absent:?}"
         )
     })
 }
 
-/// A warning, if the station has neither committed nor heard of nearly all relays, so that no change takes force.
-pub(super) fn too_few_relays(via: &Via) -> Option<String> {
-    let run = via.folder.client().fence().ok()??.run;
-    let has_committed = via.status.last_commit.is_some_and(|it| it.run >= run);
-    let (heard, all) = relays_heard(&via.folder, run, via.catalog)?;
-    (!has_committed && 5 * heard < 4 * all).then(|| {
-        format!("that station heard of under four fifths of the fence in run {run}, and this waits until that many are back, or a run commits. To go on without, make the change by hand with `provision --after`")
-    })
-}
-
-/// A warning, if the last run of the rover `via` had too few rovers.
-pub(super) fn too_few_rovers(via: &Via) -> Option<String> {
-    let run = via.status.last_run.map(|it| it - it % via.runs(1))?;
-    let abort = via.folder.client().run(run).ok()?.abort?;
-    let (heard, needed) = (abort.rovers_heard?, abort.rovers_needed);
-    (heard < needed).then(|| {
-        format!(
-            "run {run} heard {heard} of the {needed} rovers that it needed, and every run will abort until enough are back. If they are gone for good, retire them by hand with `provision --after --without-old-quorum`"
-        )
-    })
+/// A warning, if the station's last run did not commit.
+pub(super) fn no_quorum(via: &Via) -> Option<String> {
+    let run = via.status.last_run.filter(|_| !via.has_committed())?;
+    let way_out = match via.parent.roster.fence {
+        Some(_) => "If most relays are destroyed, say `fleet force`",
+        None => {
+            "If too many rovers are gone for good, retire them by hand with `provision --after --without-old-quorum`"
+        }
+    };
+    Some(format!(
+        "run {run} did not commit at that station, and this takes force only once one does. {way_out}"
+    ))
 }

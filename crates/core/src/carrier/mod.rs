@@ -14,6 +14,24 @@ use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, StationId};
 
+/// The change that a station holds, and would have a proposal name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Command {
+    pub serial: crate::Serial,
+    pub first_run: Run,
+    /// Whether the station has saved its keys, and so can vote for it.
+    pub has_keys: bool,
+    /// Whether the station brings it to a fence that lacks it.
+    pub is_handed_in: bool,
+}
+
+impl Command {
+    /// Its serial, if `fleet` could play it next after `run`.
+    pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<crate::Serial> {
+        (self.first_run <= run + fleet.rest()).then_some(self.serial)
+    }
+}
+
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Progress {
@@ -162,6 +180,8 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// See [`Node::announce`](crate::Node::announce).
     fn announce(&mut self, _announcements: &[(crate::Serial, &[u8])]) {}
+
+    fn hold_command(&mut self, _command: Option<Command>) {}
 
     fn was_delivered(&self, _: crate::Serial, _announcement: &[u8]) -> bool {
         false

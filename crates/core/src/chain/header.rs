@@ -5,7 +5,7 @@ use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Electorate, Epoch};
+use super::{Electorate, Epoch, Named};
 use crate::{Run, StationId};
 
 /// What a snapshot says of itself.
@@ -22,9 +22,9 @@ pub struct Header {
     pub voters: Electorate,
     /// And of these, who take over once it has committed.
     pub joining: Option<Electorate>,
-    /// The [serial](crate::Serial) of the change that takes force once it has committed.
+    /// The change that takes force once it has committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub command: Option<u64>,
+    pub command: Option<Named>,
 }
 
 /// Names a snapshot in an entry. The greater is the newer.

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Electorate, Header};
+use super::{Electorate, Header, Named};
 use crate::Run;
 
 const FIXED: u32 = 1 << u16::BITS;
@@ -13,7 +13,7 @@ const FIXED: u32 = 1 << u16::BITS;
 enum Tail {
     Plain,
     Joining(Electorate),
-    Naming(Option<Electorate>, u64),
+    Naming(Option<Electorate>, Named),
 }
 
 impl Serialize for Electorate {
@@ -83,7 +83,13 @@ fn a_header_of_0_14_0_keeps_its_bytes_and_a_later_one_reads_back() {
     let mut header: Header = postcard::from_bytes(&bytes).unwrap();
     assert_eq!(postcard::to_allocvec(&header).unwrap(), bytes);
     assert!(!header.joining.unwrap().is_fixed && header.voters.quorum == 421);
-    (header.voters.is_fixed, header.command) = (true, Some(u64::MAX));
+    (header.voters.is_fixed, header.command) = (
+        true,
+        Some(Named {
+            serial: u64::MAX,
+            since: 8,
+        }),
+    );
     let bytes = postcard::to_allocvec(&header).unwrap();
     assert_eq!(postcard::from_bytes(&bytes), Ok(header));
     let json = serde_json::to_vec(&header).unwrap();

@@ -1,22 +1,18 @@
-//! What a running station does about the next epoch: it passes it on, confirms it, and searches for it.
+//! What a running station does about the next epoch: it passes it on, follows its commit, and searches for it.
 
-use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::contact::{Contact, company_in, could_confirm, has_most_of, is_whole_fence};
+use super::contact::Contact;
 use super::{Holdings, Pending, Refusal, Source, Standing, Successor};
+use crate::carrier::Command;
 use crate::rekey::serial::number_of;
 use crate::{
     Allowance, Courier, Fleet, Fountain, Node, Pieces, Run, Serial, Slot, StationId, Time,
 };
 
-/// With less than this between runs, a radio needs the next run's plans before this one is closed.
-const PLANS_AHEAD_NS: u64 = 3_000_000_000;
-
-/// The runs before an epoch's first that can confirm it on a fence. With two, a station may miss one. With
-/// more, an epoch that is planned for a distant run would hold up a theft.
-const CONFIRMING_RUNS: Run = 2;
+/// Comes before an announcement that a fence carries, if that is committed. No layout has this number.
+const COMMITTED: u8 = u8::MAX;
 
 /// An announcement that has arrived. Nothing has checked it.
 pub enum Heard {
@@ -30,30 +26,34 @@ pub enum Heard {
 ///
 /// After each [`Node::advance`] it calls [`follow`](Self::follow), and at a deadline
 /// [`end_run`](Self::end_run) first. It has each announcement that was [heard](Self::take_heard)
-/// [weighed](Self::weigh), and says what it then [holds](Self::hold). It saves a confirmation when it sees
+/// [weighed](Self::weigh), and says what it then [holds](Self::hold). It saves a commit when it sees
 /// one, and changes over when the epoch [is due](Self::is_due).
 pub struct Changeover {
     fleet: Arc<Fleet>,
     id: StationId,
-    /// That of the epoch in force.
-    shift_ns: i64,
     holdings: Holdings,
     /// None for a station of release 0.1.0, which has no key for announcements.
     pub courier: Option<Courier>,
-    /// Whether it has heard the pending epoch's beacon since its last run with the fleet.
-    has_begun_elsewhere: bool,
-    /// The run in which it first heard another station to have that epoch.
-    spread_in: Option<Run>,
+    /// What a fence's runs carry of the pending epoch.
+    blob: Vec<u8>,
+    /// The last run that it plays in this epoch, though the next is committed and due.
+    stays_through: Option<Run>,
+    /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
+    awaits_epoch: bool,
     /// The number of a theft that it has given up for a rival.
     dropped_theft: Option<u32>,
     contact: Contact,
 }
 
 impl Heard {
-    /// Its bytes, and whether a beacon has brought them. Pieces that give none are no fault: others follow.
+    /// Its bytes, and whether their sender had them as committed. Pieces that give none are no fault: others follow.
     pub fn decode(self) -> Option<(Vec<u8>, bool)> {
         match self {
-            Heard::Whole(bytes) => Some((bytes, false)),
+            Heard::Whole(mut bytes) => {
+                let is_committed = bytes.first() == Some(&COMMITTED);
+                bytes.drain(..usize::from(is_committed));
+                Some((bytes, is_committed))
+            }
             Heard::Pieces(pieces) => {
                 let has_begun = pieces.has_begun;
                 Some((pieces.decode()?, has_begun))
@@ -68,22 +68,21 @@ impl Changeover {
         fleet: Arc<Fleet>,
         id: StationId,
         in_force: Serial,
-        shift_ns: i64,
         courier: Option<Courier>,
     ) -> Self {
-        let (is_newcomer, pending) = (courier.as_ref().is_some_and(Courier::withholds), None);
         Changeover {
             fleet,
             id,
-            shift_ns,
             holdings: Holdings {
                 in_force,
-                is_newcomer,
-                pending,
+                is_newcomer: courier.as_ref().is_some_and(Courier::withholds),
+                pending: None,
+                named: None,
             },
             courier,
-            has_begun_elsewhere: false,
-            spread_in: None,
+            blob: Vec::new(),
+            stays_through: None,
+            awaits_epoch: false,
             dropped_theft: None,
             contact: Contact::default(),
         }
@@ -91,11 +90,22 @@ impl Changeover {
 
     /// Goes on as `next`, in another epoch.
     pub fn succeed(&mut self, next: Changeover) {
+        let dropped_theft = self.dropped_theft;
         *self = Changeover {
-            dropped_theft: self.dropped_theft,
-            contact: self.contact.carried_over(),
+            dropped_theft,
             ..next
         };
+    }
+
+    /// Says whether the station's folder was made with a command, and has never heard that to be in force.
+    pub fn await_epoch(&mut self, is_awaited: bool) {
+        self.awaits_epoch = is_awaited;
+        self.holdings.is_newcomer |= is_awaited;
+    }
+
+    /// While this holds, the driver lets the station only listen, and takes no input or order.
+    pub fn awaits_epoch(&self) -> bool {
+        self.awaits_epoch
     }
 
     /// The number of a theft that has lost to a rival, until another change is offered.
@@ -108,131 +118,138 @@ impl Changeover {
         self.holdings.pending.as_ref()
     }
 
-    /// The same, if it is sure to.
-    pub fn confirmed(&self) -> Option<&Pending> {
-        self.pending()
-            .filter(|it| it.standing == Standing::Confirmed)
+    /// The same, if the station is to play it from its first run on, or at once if that is past.
+    pub fn next(&self) -> Option<&Pending> {
+        self.committed().filter(|_| self.stays_through.is_none())
     }
 
-    /// Decides on a signed epoch that was heard, in a beacon or not. Returns as what the driver is to take it,
+    /// The same, though the station may stay for the run under way, or to tell others.
+    pub fn committed(&self) -> Option<&Pending> {
+        (self.pending()).filter(|it| it.standing == Standing::Committed)
+    }
+
+    /// The command that the station's last proposal names.
+    pub fn named(&self) -> Option<Serial> {
+        self.holdings.named
+    }
+
+    /// Decides on a signed epoch that was heard, as committed or not. Returns as what the driver is to take it,
     /// or None if the station has it.
     pub fn weigh(
         &self,
         new: &Successor,
-        is_in_beacon: bool,
+        is_said_committed: bool,
         node: &Node,
     ) -> Result<Option<Source>, Refusal> {
-        // A station that left its fleet for each beacon would move the border by one hop a run. So it
-        // brings the epoch to the others, and they leave together.
-        let is_for_all = self.is_with_fleet(node) && new.ancestors.end_in(self.holdings.in_force);
-        let source = if is_in_beacon && !is_for_all {
-            Source::Beacon
-        } else {
-            Source::Offer
+        let source = match self.is_committed(new, is_said_committed, node) {
+            true => Source::Beacon,
+            false => Source::Offer,
         };
-        let run = node.keys().run();
-        let standing = self.holdings.admit(new, source, run)?;
-        // Those that it has lost touch with may have confirmed its own, and counted it.
-        let may_have_begun =
-            |it: &&Pending| it.epoch.first_run <= run + CONFIRMING_RUNS * self.fleet.rest();
-        if let Some(held) = self.pending().filter(may_have_begun)
-            && held.epoch.serial != new.serial
-            && source == Source::Offer
-            && node.last_report().is_some()
-            && !self.is_with_fleet(node)
-        {
-            return Err(Refusal::Busy(number_of(held.epoch.serial)));
-        }
+        let standing = self.holdings.admit(new, source)?;
         let is_held = |it: &Pending| (it.epoch.serial, it.standing) == (new.serial, standing);
         Ok((!self.pending().is_some_and(is_held)).then_some(source))
     }
 
-    /// Says which epoch is pending, and what of it to pass on: its announcement, [abridged](crate::abridge)
-    /// by the one in force, or nothing if it went by hand. A confirmation stands, though the disk has lost it.
-    pub fn hold(&mut self, mut pending: Option<Pending>, abridged: &[u8]) {
+    /// Says which epoch is pending, and what of it to pass on: its announcement, `whole` and
+    /// [`abridged`](crate::abridge) by the one in force, or nothing if only the operator vouches for it.
+    /// A commit stands, though the disk has lost it.
+    pub fn hold(&mut self, mut pending: Option<Pending>, whole: &[u8], abridged: &[u8]) {
+        let standing = pending.as_ref().map(|it| it.standing);
         match (&self.holdings.pending, &mut pending) {
-            (Some(old), Some(new)) if old.epoch == new.epoch => {
-                new.standing = new.standing.max(old.standing)
-            }
+            (Some(old), Some(new)) if old.epoch == new.epoch => new.standing = old.standing,
             (old, new) => {
-                (self.has_begun_elsewhere, self.spread_in) = (false, None);
+                self.stays_through = None;
                 if let Some(new) = new {
                     let has_lost = |it: &&Pending| {
                         it.epoch.is_theft && !new.epoch.ancestors.have(it.epoch.serial)
                     };
-                    self.dropped_theft = old
-                        .as_ref()
-                        .filter(has_lost)
-                        .map(|it| number_of(it.epoch.serial));
+                    let lost = old.as_ref().filter(has_lost);
+                    self.dropped_theft = lost.map(|it| number_of(it.epoch.serial));
+                    new.standing = Standing::Offered;
                 }
             }
         }
         if let Some(courier) = &mut self.courier {
-            courier.pass_on(
-                pending
-                    .as_ref()
-                    .and_then(|it| Fountain::new(it.epoch.serial, abridged)),
-            );
+            let next = (pending.as_ref()).and_then(|it| Fountain::new(it.epoch.serial, abridged));
+            let sends_beacons = self.fleet.index_of(self.id).is_some();
+            courier.pass_on(next, if sends_beacons { whole } else { &[] });
             if pending.as_ref().is_some_and(|it| it.has_keys) {
                 courier.answer_roll();
             }
         }
         self.holdings.pending = pending;
+        self.blob = [&[COMMITTED], abridged].concat();
+        if standing == Some(Standing::Committed) {
+            self.commit();
+        }
     }
 
-    /// Acts on what the `node` has heard so far, and gives it the announcement to carry.
+    /// Acts on what the `node` has heard so far, and gives it the command to carry.
     pub fn follow(&mut self, node: &mut Node) {
+        self.holdings.named = node.named();
+        let is_between_runs = self.is_between_runs(node);
+        let is_sighted =
+            is_between_runs && self.courier.as_mut().is_some_and(Courier::take_sighting);
+        if let Some(Pending {
+            epoch,
+            standing: Standing::Offered,
+            ..
+        }) = self.pending()
+            && self.is_committed(epoch, is_sighted, node)
+        {
+            let is_late = epoch.first_run <= node.keys().run() && !is_between_runs;
+            self.commit();
+            self.stays_through = self.stays_through.max(is_late.then(|| node.keys().run()));
+        }
         let Some(courier) = &mut self.courier else {
             return;
         };
-        // With no fence, one that the operator has confirmed here could reach only some in time, and split them off.
-        if let Some((pending, time)) = self.holdings.pending.as_ref().zip(node.time())
-            && self.fleet.fence().is_none()
-            && pending.standing == Standing::Confirmed
-            && !courier.is_spread()
-            && let Some((_, bytes)) = courier.blob()
-            && time.next_run() + Allowance::of(&self.fleet, bytes.len() as u16).forced
-                > pending.epoch.first_run
-        {
-            courier.pass_on(None);
+        if is_between_runs && courier.has_heard_own_beacon() {
+            self.awaits_epoch = false;
         }
-        node.announce(courier.blob().as_slice());
-        courier.note_delivery(|serial, bytes| node.was_delivered(serial, bytes));
-        self.has_begun_elsewhere |= courier.take_sighting();
-        self.spread_in = (self.spread_in).or(courier.is_spread().then(|| node.keys().run()));
-        let is_offered = |it: &&Pending| it.standing == Standing::Offered;
-        if (self.pending().filter(is_offered))
-            .is_some_and(|it| self.is_confirmed(it.epoch.first_run, node))
-        {
-            self.holdings
-                .pending
-                .iter_mut()
-                .for_each(|it| it.standing = Standing::Confirmed);
-        }
-        let next_run = node.keys().run() + self.fleet.rest();
-        if self.fleet.index_of(self.id).is_some()
-            && self
-                .confirmed()
-                .is_some_and(|it| it.epoch.first_run <= next_run)
-        {
-            self.courier
-                .iter_mut()
-                .for_each(Courier::put_next_in_beacon);
+        let Some(pending) = self
+            .holdings
+            .pending
+            .as_ref()
+            .filter(|_| self.blob.len() > 1)
+        else {
+            node.announce(&[]);
+            return node.hold_command(None);
+        };
+        let (epoch, is_committed) = (&pending.epoch, pending.standing == Standing::Committed);
+        let bytes = &self.blob[usize::from(!is_committed)..];
+        let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
+        node.announce(&[(turn, bytes)]);
+        node.hold_command(Some(Command {
+            serial: epoch.serial,
+            first_run: epoch.first_run,
+            has_keys: pending.has_keys,
+            // A rover that brought on what it has only heard would bear on when that takes force.
+            is_handed_in: self.fleet.index_of(self.id).is_some()
+                || courier.is_handed && !courier.is_spread(),
+        }));
+        courier.note_delivery(node.was_delivered(turn, bytes));
+        if is_committed && epoch.first_run <= node.keys().run() + self.fleet.rest() {
+            courier.put_next_in_beacon();
         }
     }
 
     /// Notes how the run went whose deadline the `node` has just passed.
     pub fn end_run(&mut self, node: &Node) {
         let (run, report) = (node.keys().run(), node.last_report());
-        let Some(has_fleet) = self.contact.end_run(&self.fleet, self.id, run, report) else {
-            return;
-        };
-        let is_with_fleet = self.is_with_fleet(node);
+        self.contact.end_run(&self.fleet, self.id, run, report);
+        let blob = &self.blob[self.blob.len().min(self.committed().is_none().into())..];
+        let holders = node.holders(blob);
+        let told = holders
+            .iter()
+            .filter(|&&id| self.fleet.index_of(id).is_some());
+        let has_told = 2 * told.count() > self.contact.company || !self.contact.is_in_stalled_part;
+        self.stays_through.take_if(|last| *last <= run || has_told);
+        // Only a station that is in the epoch sends frames under its keys.
+        self.awaits_epoch &= report.is_none_or(|it| it.was_alone());
         if let Some(courier) = &mut self.courier {
-            self.has_begun_elsewhere =
-                (courier.take_sighting() || self.has_begun_elsewhere) && !is_with_fleet;
-            courier.enrol(|bytes| node.holders(bytes));
-            if has_fleet {
+            courier.enrol(holders);
+            if report.is_some_and(|it| it.stall.is_none()) {
                 courier.release();
                 self.holdings.is_newcomer = false;
             }
@@ -242,21 +259,10 @@ impl Changeover {
     /// The announcements that have arrived. One from a beacon waits for the deadline, so that no station
     /// changes its schedule in mid-run.
     pub fn take_heard(&mut self, node: &mut Node) -> Vec<Heard> {
-        // The deadline may confirm an epoch that is late, and no rival must get in before that.
-        let is_late = |it: &Pending| it.epoch.first_run <= node.keys().run();
-        if self.fleet.fence().is_some()
-            && self.pending().is_some_and(is_late)
-            && !self.is_between_runs(node)
-        {
-            return Vec::new();
-        }
-        let slot = if self.is_between_runs(node) {
-            Slot::MAX
-        } else {
-            0
-        };
-        let pieces = self.courier.as_mut().and_then(|it| it.take_pieces(slot));
-        let whole = node.take_announcements().into_iter().map(Heard::Whole);
+        let is_over = self.is_between_runs(node);
+        let pieces = self.courier.as_mut().and_then(|it| it.take_pieces(is_over));
+        let whole = is_over.then(|| node.take_announcements());
+        let whole = whole.into_iter().flatten().map(Heard::Whole);
         whole.chain(pieces.map(Heard::Pieces)).collect()
     }
 
@@ -284,97 +290,49 @@ impl Changeover {
         is_news
     }
 
-    /// Whether to listen for another epoch's beacon until the next run. Either side of a break may have the
-    /// later epoch, so both search.
+    /// Whether to listen for another epoch's beacon until the next run. New hardware does until its first.
     pub fn searches(&self) -> bool {
-        self.contact.searches()
+        self.contact.searches() || self.awaits_epoch && self.contact.last_ended.is_none()
     }
 
     /// Whether the station is to change over, so as to play `run` in the pending epoch.
     pub fn is_due(&self, run: Run) -> bool {
-        self.confirmed()
-            .is_some_and(|it| it.has_keys && it.epoch.first_run <= run)
+        (self.next()).is_some_and(|it| it.has_keys && it.epoch.first_run <= run)
     }
 
     /// Whether the fleet plays `run` in an epoch that the station has no keys for.
     pub fn is_shut_out(&self, run: Run) -> bool {
-        self.confirmed()
-            .is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
+        (self.next()).is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
     }
 
-    /// The runs in a row in which the station has not heard most of its fleet.
-    pub fn runs_lost(&self) -> u64 {
-        self.contact.runs_lost
-    }
-
-    /// Whether what the `node` has heard confirms the offered epoch, which has this `first_run`.
-    fn is_confirmed(&self, first_run: Run, node: &Node) -> bool {
-        if self.has_begun_elsewhere && self.is_between_runs(node) && !self.is_with_fleet(node) {
-            return true;
-        }
-        // One that is late begins between two runs.
-        if first_run <= node.keys().run() && !self.is_between_runs(node) {
-            return false;
-        }
-        if self.fleet.fence().is_none() {
-            return self.is_confirmed_by_gossip(first_run, node);
-        }
-        let report = node.last_report().filter(|_| node.playing().is_none());
-        let run = node.playing().or(report.map(|it| it.run));
-        let is_near = run.is_some_and(|it| it + CONFIRMING_RUNS * self.fleet.rest() >= first_run);
-        let Some((_, bytes)) = self
-            .courier
-            .as_ref()
-            .and_then(Courier::blob)
-            .filter(|_| is_near)
-        else {
-            return false;
-        };
-        let mut holders = BTreeSet::from_iter(node.holders(bytes));
-        holders.retain(|&id| self.fleet.index_of(id).is_some());
-        // Only one side of a break commits. A whole fence needs no rover, so that a theft takes force at night.
-        // Posts hear a new timetable begin, so that must not follow from a commit, which rovers bear on.
-        let sounds_the_same = self.pending().is_some_and(|it| {
-            (it.epoch.shift_ns, it.epoch.rest) == (self.shift_ns, self.fleet.rest())
-        });
-        let committing = report.filter(|it| it.stall.is_none() && sounds_the_same);
-        is_whole_fence(&self.fleet, holders.len())
-            || (committing.and_then(|it| company_in(&self.fleet, it)))
-                .is_some_and(|up| 2 * holders.len() > up)
-    }
-
-    /// With no fence the roll may take many runs to come back. So an announcement has all its time to meet
-    /// any rival. One that is late has had no such time, and gets a whole run.
-    fn is_confirmed_by_gossip(&self, first_run: Run, node: &Node) -> bool {
-        let (run, timing) = (node.keys().run(), self.fleet.timing());
-        let slot = match timing.period_ns - timing.ns_at(timing.cutoff_slot) < PLANS_AHEAD_NS {
-            true => timing.slots_per_run / 2,
-            false => timing.cutoff_slot,
-        };
-        let has_had_time = match first_run > run {
-            true => {
-                run + self.fleet.rest() >= first_run && node.time() >= Some(Time::At { run, slot })
-            }
-            false => self.spread_in < Some(run) && self.fleet.plays(run),
-        };
-        // In the run that mends a break, it may yet have to hear of a rival. A relay here counts nobody.
-        let has_fleet = !self.fleet.is_rover(self.id)
-            || self
+    /// Takes the pending epoch as committed. A station that left its part of a fence at once would move the
+    /// border by one hop a run. So it stays until most of them have it too, and they leave together.
+    fn commit(&mut self) {
+        let is_news = |it: &&mut Pending| it.standing == Standing::Offered;
+        if let Some(pending) = self.holdings.pending.as_mut().filter(is_news) {
+            pending.standing = Standing::Committed;
+            let tells = self.contact.is_in_stalled_part && self.blob.len() > 1 && pending.has_keys;
+            let runs = Allowance::of(&self.fleet, self.blob.len() as u16).runs + self.fleet.rest();
+            self.stays_through = self
                 .contact
-                .last_lost
-                .is_none_or(|it| it + self.fleet.rest() < run)
-                && node
-                    .last_report()
-                    .is_some_and(|it| has_most_of(&self.fleet, self.id, it));
-        has_had_time && has_fleet && (self.spread_in.is_some() || self.fleet.rovers() == 1)
+                .last_ended
+                .filter(|_| tells)
+                .map(|it| it + runs);
+        }
+    }
+
+    /// A station that has just committed a run knows which child of its epoch that named, if any. Any other
+    /// believes what it `is_told`. The beacon's key outlasts a theft, so this keeps a thief from splitting a fleet.
+    fn is_committed(&self, epoch: &Successor, is_told: bool, node: &Node) -> bool {
+        let last = node.decided().filter(|it| it.epoch == self.fleet.epoch());
+        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() > node.keys().run())
+            && epoch.ancestors.end_in(self.holdings.in_force);
+        last.and_then(|it| it.command)
+            .is_some_and(|it| it.serial == epoch.serial)
+            || is_told && !knows_better
     }
 
     fn is_between_runs(&self, node: &Node) -> bool {
         !matches!(node.time(), Some(Time::At { slot, .. }) if slot < self.fleet.timing().slots_per_run)
-    }
-
-    fn is_with_fleet(&self, node: &Node) -> bool {
-        node.time().is_some()
-            && (node.last_report()).is_some_and(|it| could_confirm(&self.fleet, self.id, it))
     }
 }

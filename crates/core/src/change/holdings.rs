@@ -1,7 +1,5 @@
 //! Which epoch a station keeps beside the one in force.
 
-use core::cmp::Reverse;
-
 use super::Ancestors;
 use crate::rekey::serial::{issued_ms_of, number_of};
 use crate::{Charter, Run, Serial, Trailer, serial_of};
@@ -17,10 +15,8 @@ pub struct Successor {
     pub ancestors: Ancestors,
     /// Whether it shuts out hardware that was stolen.
     pub is_theft: bool,
-    /// Where in the period its runs start. A new timetable or fence moves that.
-    pub shift_ns: i64,
-    /// It plays one run in so many.
-    pub rest: Run,
+    /// Whether it takes force with no commit, since the operator has given the vote to those who are left.
+    pub is_forced: bool,
 }
 
 /// How an epoch has come to a station.
@@ -28,7 +24,7 @@ pub struct Successor {
 pub enum Source {
     /// From the operator or in a run, for the fleet to take or leave.
     Offer,
-    /// From a station that is in it.
+    /// From a station that knows it to be committed.
     Beacon,
     /// From the operator, who gives it to every station or says that the others have it.
     Visit,
@@ -39,8 +35,8 @@ pub enum Source {
 pub enum Standing {
     /// The station passes it on, and a rival may still take its place.
     Offered,
-    /// It begins with its first run, or at once if that is past.
-    Confirmed,
+    /// A run has committed it, or the operator says that it needs none.
+    Committed,
 }
 
 /// The epoch that a station holds beside the one in force.
@@ -63,6 +59,8 @@ pub struct Holdings {
     pub is_newcomer: bool,
     /// The one that may follow.
     pub pending: Option<Pending>,
+    /// The one that its last proposal names.
+    pub named: Option<Serial>,
 }
 
 /// Why a station does not take an epoch. Each has the number of the epoch that stands in the way.
@@ -77,19 +75,6 @@ pub enum Refusal {
     /// A rival goes first.
     #[error("epoch {0} is to follow the one in force, and goes first")]
     Outranked(u32),
-    /// A rival is confirmed, or starts with the next run.
-    #[error("epoch {0} is about to begin")]
-    Busy(u32),
-}
-
-impl Source {
-    /// That of an epoch which has come this way.
-    pub fn standing(self) -> Standing {
-        match self {
-            Source::Offer => Standing::Offered,
-            Source::Beacon | Source::Visit => Standing::Confirmed,
-        }
-    }
 }
 
 impl Successor {
@@ -100,32 +85,37 @@ impl Successor {
             first_run: charter.first_run,
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
-            shift_ns: charter.shift_ns,
-            rest: trailer.rest.max(1).into(),
+            is_forced: trailer.is_forced,
         }
     }
 
-    /// The greater goes first. A theft always does. Otherwise the one that is due sooner has had longer to
-    /// spread, and may have begun beyond a break, so a rival that is signed when it is late cannot take its place.
-    fn rank(&self) -> impl Ord {
-        (self.is_theft, Reverse(self.first_run), self.serial)
+    /// The greater goes first.
+    fn rank(&self) -> (bool, bool, Serial) {
+        (self.is_forced, self.is_theft, self.serial)
+    }
+
+    /// Its standing, when it has just come from that `source`.
+    pub fn standing(&self, source: Source) -> Standing {
+        match source {
+            Source::Offer if !self.is_forced => Standing::Offered,
+            _ => Standing::Committed,
+        }
     }
 }
 
 impl Holdings {
-    /// Decides on a `new` epoch during `run`. If it is taken, it is the pending one from now on, with this
-    /// standing, and the driver erases any other.
-    pub fn admit(&self, new: &Successor, source: Source, run: Run) -> Result<Standing, Refusal> {
-        let own = number_of(self.in_force);
+    /// Decides on a `new` epoch. If it is taken, it is the pending one from now on, with this standing,
+    /// and the driver erases any other.
+    pub fn admit(&self, new: &Successor, source: Source) -> Result<Standing, Refusal> {
+        let (own, standing) = (number_of(self.in_force), new.standing(source));
         if number_of(new.serial) <= own {
             return Err(Refusal::Superseded(own));
         }
-        let standing = source.standing();
         let follows = match source {
-            Source::Offer => new.ancestors.end_in(self.in_force),
             // It takes a rival of its own epoch only to know that it is shut out.
             Source::Beacon if self.is_newcomer => true,
-            Source::Beacon | Source::Visit => !new.ancestors.leave_out(self.in_force),
+            _ if standing == Standing::Offered => new.ancestors.end_in(self.in_force),
+            _ => !new.ancestors.leave_out(self.in_force),
         };
         let held = self.pending.as_ref();
         if let Some(same) = held.filter(|it| it.epoch.serial == new.serial) {
@@ -137,23 +127,29 @@ impl Holdings {
         let Some(held) = held else {
             return Ok(standing);
         };
-        let (other, is_confirmed) = (&held.epoch, held.standing == Standing::Confirmed);
+        let (other, is_committed) = (&held.epoch, held.standing == Standing::Committed);
         let (number, is_ancestor) = (number_of(other.serial), other.ancestors.have(new.serial));
+        let rank = |it: &Successor| (self.named == Some(it.serial), it.rank());
         match source {
-            // In its last run some stations have confirmed it, and others are about to.
-            Source::Offer if is_confirmed || other.first_run == run + 1 => {
-                Err(Refusal::Busy(number))
+            _ if standing == Standing::Offered && (is_committed || rank(new) < rank(other)) => {
+                Err(Refusal::Outranked(number))
             }
-            Source::Offer if new.rank() < other.rank() => Err(Refusal::Outranked(number)),
             // The station may lack those keys only because it has missed this epoch.
             Source::Visit if is_ancestor && !held.has_keys => Ok(standing),
             // A stolen operator key can sign any number, so the operator's latest word counts.
             Source::Visit
-                if is_confirmed && issued_ms_of(new.serial) < issued_ms_of(other.serial) =>
+                if is_committed && issued_ms_of(new.serial) < issued_ms_of(other.serial) =>
             {
                 Err(Refusal::Superseded(number))
             }
             Source::Beacon if is_ancestor => Err(Refusal::Superseded(number)),
+            Source::Offer | Source::Beacon
+                if other.is_forced
+                    && new.rank() < other.rank()
+                    && !new.ancestors.have(other.serial) =>
+            {
+                Err(Refusal::Outranked(number))
+            }
             _ => Ok(standing),
         }
     }

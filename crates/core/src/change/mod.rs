@@ -1,13 +1,13 @@
 //! How a fleet goes from one epoch to the next. The daemon, the firmware and the search all drive this.
 //!
-//! A station has one epoch in force, and at most one pending. A pending epoch is **offered** until a run
-//! shows that the fleet holds it, and is then **confirmed**. It begins once it is confirmed and its
-//! first run has come. [`Holdings`] decides which epoch a station keeps, and [`Changeover`] the rest.
+//! A station has one epoch in force, and at most one pending. A pending epoch is a **command** until a run
+//! commits a proposal that [names](crate::chain::Named) it, and is played from the next. [`Holdings`] decides
+//! which epoch a station keeps, and [`Changeover`] the rest.
 //!
 //! Invariants:
 //! 1. A station's epochs form one line: each descends from the one before.
-//! 2. Nothing that a run carries displaces a confirmed epoch, at a station that is with its fleet.
-//! 3. On a fence no commit confirms a new timetable, since posts hear that begin.
+//! 2. No command displaces one that the station's last proposal names, or that is committed.
+//! 3. On a fence only fixed stations bear on when a change takes force, since posts may hear it begin.
 
 mod changeover;
 mod contact;

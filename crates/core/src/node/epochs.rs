@@ -9,10 +9,10 @@ use super::carriers::carrier_of;
 use crate::account::Account;
 use crate::chain::Header;
 use crate::snapshot::decision::PackedDecision;
-use crate::storage::store::load;
+use crate::storage::store::{encode, load};
 use crate::{
-    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Numbering, Run, RunCount, StationId, Store,
-    StoreError, Time,
+    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Numbering, Rest, Run, RunCount, StationId,
+    Store, StoreError, Time,
 };
 
 /// The decisions that a station passes on to those who missed them.
@@ -61,12 +61,13 @@ impl Recent {
 }
 
 impl Numbering {
-    /// That which a release up to 0.14.0 has left in a `store`. The last skip may be one that no run had
+    /// That in a `store`. The last skip of a release up to 0.14.0 may be one that no run had
     /// borne out yet, and its numbers then count as runs.
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let (mut numbering, unproven): (Numbering, Option<Range<Run>>) =
             load(store, crate::Record::Skips)?.unwrap_or_default();
         unproven.inspect(|it| numbering.forget_from(it.start));
+        numbering.rests = load(store, crate::Record::Rests)?.unwrap_or_default();
         Ok(numbering)
     }
 }
@@ -84,6 +85,18 @@ impl Node {
     /// The numbers that no run had.
     pub fn numbering(&self) -> &Numbering {
         &self.numbering
+    }
+
+    /// Notes from when a new epoch rests. Its first run may be one that the last epoch has played.
+    pub(super) fn note_rest(&mut self) {
+        let from = crate::snapshot::count(self.heard_run()).max(self.fleet.link().start.run);
+        if self.numbering.rest(Rest {
+            from,
+            every: self.fleet.rest(),
+        }) {
+            (self.account.saver).save_record(encode(crate::Record::Rests, &self.numbering.rests));
+            (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&self.numbering));
+        }
     }
 
     /// The recent decisions that are not saved yet. A driver may [read](Recent::read) the others
@@ -157,6 +170,8 @@ impl Node {
             numbering: _,
             asks: _,
             last_commits: _,
+            last_header: _,
+            command,
             ended_before_boot: _,
             may_have_lost_commit: _,
             after_write: _,
@@ -167,7 +182,7 @@ impl Node {
         drop(carrier.take());
         (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), free_from);
         (*own_keys, *fleet, *own_salt) = (keys.of_station(&next, *id), next, salt);
-        (*own_now, *in_step) = (now, false);
+        (*own_now, *in_step, *command) = (now, false, None);
         self.load_carrier(recent);
         self.take_measured(measured);
         self.pass_on_replica(replica.as_deref());
@@ -253,6 +268,8 @@ impl Node {
             id: _,
             asks: _,
             unproven: _,
+            last_header: _,
+            command: _,
             last_commits: _,
             may_have_lost_commit: _,
             after_write: _,

@@ -1,6 +1,7 @@
 pub(crate) mod air;
 mod carriers;
 mod clients;
+mod commands;
 pub(crate) mod epochs;
 pub(crate) mod host;
 mod run;
@@ -21,7 +22,7 @@ use self::status::{Event, NodeStatus};
 use self::work::Worked;
 use crate::account::Account;
 use crate::algorithms::shown;
-use crate::carrier::Carrier;
+use crate::carrier::{Carrier, Command};
 use crate::chain::Header;
 use crate::crypto::seal::fill;
 use crate::storage::endorsements::Endorsements;
@@ -87,6 +88,9 @@ pub struct Node {
     asks: Vec<Range<Run>>,
     /// Those of the last two proposals which the station has seen decided since it started, newest first.
     last_commits: [Option<Header>; 2],
+    /// That of the last proposal which it has heard, or as a fixed station had saved before its start.
+    last_header: Option<Header>,
+    command: Option<Command>,
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
     /// Whether an earlier start, whose store is lost, may have committed the run that is under way at this
@@ -148,6 +152,8 @@ impl Node {
             numbering: Numbering::load(store)?,
             asks: load(store, Record::Asks)?.unwrap_or_default(),
             last_commits: [None; 2],
+            last_header: None,
+            command: None,
             ended_before_boot: None,
             may_have_lost_commit: has_run,
             after_write: None,
@@ -267,27 +273,6 @@ impl Node {
     /// Gives a fixed station its battery's level, which later runs bring to every [report](crate::RunReport::batteries).
     pub fn set_battery(&mut self, percent: Option<u8>) {
         (self.carrier.iter_mut()).for_each(|it| it.set_battery(percent));
-    }
-
-    /// On a fence, passes these announcements on to every station, in each run until the next call.
-    /// Where others pass on another, the earliest that the fleet lacks goes first.
-    pub fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
-        (self.carrier.iter_mut()).for_each(|it| it.announce(announcements));
-    }
-
-    /// The others that the last run on a fence has brought. Nothing has checked them.
-    pub fn take_announcements(&mut self) -> Vec<Vec<u8>> {
-        (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
-    }
-
-    /// Between runs, whether a relay has been heard to deliver the whole of this announcement.
-    pub fn was_delivered(&self, serial: crate::Serial, bytes: &[u8]) -> bool {
-        (self.carrier.as_ref()).is_some_and(|it| it.was_delivered(serial, bytes))
-    }
-
-    /// The stations that a fence's run, or else its last, has heard to hold an `announcement`. A relay knows of no rover.
-    pub fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
-        (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))
     }
 
     /// Whether the run can do without this station's frame in `slot`.

@@ -13,6 +13,7 @@ use crate::{Decision, Record, Run, Slot, Time};
 impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
         self.close();
+        self.note_rest();
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
             let missed =
                 before.next_run()..run + Run::from(slot >= self.fleet.timing().cutoff_slot);
@@ -88,13 +89,18 @@ impl Node {
         if self.fleet.index_of(self.id).is_some() {
             self.save_proposal();
         }
-        let settled = self.playing.and_then(|_| self.settle());
+        self.last_header = self.proposal_header().or(self.last_header);
+        let is_kept = !self.lacks_named_command();
+        let settled = self.playing.filter(|_| is_kept).and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };
-        let (proposal, is_decided) = (carrier.proposal().cloned(), carrier.is_decided());
+        let (proposal, is_decided) = (
+            carrier.proposal().filter(|_| is_kept).cloned(),
+            carrier.is_decided(),
+        );
         let heard_copy = carrier.has_foreign_own_entry();
-        let has_held = proposal.is_some() || carrier.sealed_header().is_some();
+        let has_held = proposal.is_some() || is_kept && carrier.sealed_header().is_some();
         let endorsed = (!has_held && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
         if has_held {

@@ -31,7 +31,8 @@ impl Node {
 
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
     pub(super) fn save_proposal(&mut self) {
-        let playing = self.playing.filter(|_| self.proposal_saved != self.playing);
+        let is_due = self.proposal_saved != self.playing && !self.lacks_named_command();
+        let playing = self.playing.filter(|_| is_due);
         let Some((carrier, run)) = self.carrier.as_deref().zip(playing) else {
             return;
         };
@@ -63,7 +64,10 @@ impl Node {
         has_run: bool,
     ) -> Result<(), StoreError> {
         let (until, carrier) = (self.latest_vote(), self.carrier.as_mut());
-        self.account.voter = Voter::load(store, (has_run, until), |it| carrier?.hold_replica(it))?;
+        self.account.voter = Voter::load(store, (has_run, until), |it| {
+            self.last_header = carrier?.hold_replica(it);
+            self.last_header
+        })?;
         if self.fleet.index_of(self.id).is_some() {
             self.account.voter.note_loss(&mut self.account.saver);
         }

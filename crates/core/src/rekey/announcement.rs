@@ -30,6 +30,8 @@ pub struct Trailer {
     pub is_theft: bool,
     /// What rovers need to open the rows that earlier epochs have sealed.
     pub table_history: TableHistory,
+    /// Whether it gives the vote to those who are left, and takes force with no commit.
+    pub is_forced: bool,
 }
 
 /// An announced epoch's places and keys.
@@ -69,6 +71,8 @@ pub struct Outfit {
     /// These are as in a [`Trailer`].
     pub rest: u8,
     pub table_history: TableHistory,
+    /// Whether the epoch was only a command when this was made.
+    pub is_awaited: bool,
 }
 
 impl Charter {

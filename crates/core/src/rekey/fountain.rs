@@ -32,7 +32,6 @@ pub struct Fountain {
     pub serial: Serial,
     /// The length of the announcement.
     pub len: u16,
-    pub(super) bytes: Vec<u8>,
     encoder: Encoder,
 }
 
@@ -67,7 +66,6 @@ impl Fountain {
         Some(Fountain {
             serial,
             len,
-            bytes: announcement.into(),
             encoder,
         })
     }

@@ -4,7 +4,7 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals. There is one exception: a fence that has confirmed the next epoch puts
+//! bears on the frames that it seals. There is one exception: a fence that has committed the next epoch puts
 //! that in the last beacon before it, or a station would catch up with each epoch only as it ends.
 
 mod abridge;
@@ -54,11 +54,16 @@ pub struct Courier {
     withheld: Option<Fountain>,
     next: Option<Next>,
     inbox: Inbox,
+    has_heard_own_beacon: bool,
+    /// Whether the operator has given the next announcement to this very station.
+    pub is_handed: bool,
 }
 
 /// The announcement that the station passes on.
 struct Next {
     fountain: Fountain,
+    /// Unabridged, until it is put in the beacon. Empty at a station that sends none.
+    whole: Vec<u8>,
     roll: Roll,
     /// Whether a relay has been heard to deliver it, or another station to have it or be in its epoch.
     is_spread: bool,
@@ -96,6 +101,8 @@ impl Courier {
             withheld: None,
             next: None,
             inbox: Inbox::default(),
+            has_heard_own_beacon: false,
+            is_handed: false,
         }
     }
 
@@ -107,6 +114,10 @@ impl Courier {
 
     pub(crate) fn withholds(&self) -> bool {
         self.withheld.is_some()
+    }
+
+    pub(crate) fn has_heard_own_beacon(&self) -> bool {
+        self.has_heard_own_beacon
     }
 
     /// Passes on a withheld announcement from now on.
@@ -131,13 +142,14 @@ impl Courier {
         }
     }
 
-    /// Passes on the `next` epoch's announcement from now on, and no other.
-    pub fn pass_on(&mut self, next: Option<Fountain>) {
+    /// Passes on the `next` epoch's announcement from now on, and no other. A beacon would need it `whole`.
+    pub fn pass_on(&mut self, next: Option<Fountain>, whole: &[u8]) {
         let serial = next.as_ref().map(|it| it.serial);
-        if serial != self.next.as_ref().map(|it| it.fountain.serial) {
+        if serial != self.next_serial() {
             serial.inspect(|&it| self.inbox.forget(it));
             self.next = next.map(|fountain| Next {
                 fountain,
+                whole: whole.into(),
                 roll: Roll::new(self.timing.stations),
                 is_spread: false,
                 is_sighted: false,
@@ -145,34 +157,29 @@ impl Courier {
         }
     }
 
-    /// Has the beacon carry that announcement in the place of the current one, which it was abridged by.
+    /// Has the beacon carry that announcement in the place of the current one.
     pub(crate) fn put_next_in_beacon(&mut self) {
-        if let Some((next, current)) = self.next.as_ref().zip(self.current.as_ref())
-            && next.is_spread
-            && next.fountain.serial != current.serial
-            && let Some(whole) = unabridge(&next.fountain.bytes, &current.bytes)
-        {
-            self.current = Fountain::new(next.fountain.serial, &whole);
+        if let Some(next) = self.next.as_mut().filter(|it| !it.whole.is_empty()) {
+            self.current = Fountain::new(next.fountain.serial, &core::mem::take(&mut next.whole));
         }
-    }
-
-    /// That announcement, for [`Node::announce`](crate::Node::announce).
-    pub(crate) fn blob(&self) -> Option<(Serial, &[u8])> {
-        (self.next.as_ref()).map(|it| (it.fountain.serial, &it.fountain.bytes[..]))
     }
 
     /// Notes whether it [`was_delivered`](crate::Node::was_delivered).
-    pub(crate) fn note_delivery(&mut self, was_delivered: impl Fn(Serial, &[u8]) -> bool) {
-        if let Some(it) = self.next.as_mut().filter(|it| !it.is_spread) {
-            it.is_spread = was_delivered(it.fountain.serial, &it.fountain.bytes);
-        }
+    pub(crate) fn note_delivery(&mut self, was_delivered: bool) {
+        self.next
+            .iter_mut()
+            .for_each(|it| it.is_spread |= was_delivered);
     }
 
     /// Adds its [`holders`](crate::Node::holders) to its roll.
-    pub(crate) fn enrol(&mut self, holders: impl Fn(&[u8]) -> Vec<StationId>) {
+    pub(crate) fn enrol(&mut self, holders: Vec<StationId>) {
         if let Some(next) = &mut self.next {
-            (holders(&next.fountain.bytes).into_iter()).for_each(|id| next.roll.insert(id));
+            holders.into_iter().for_each(|id| next.roll.insert(id));
         }
+    }
+
+    fn next_serial(&self) -> Option<Serial> {
+        self.next.as_ref().map(|it| it.fountain.serial)
     }
 
     /// Whether another station has been heard to have it.
@@ -200,7 +207,7 @@ impl Courier {
     }
 
     fn knows(&self, serial: Serial) -> bool {
-        serial <= self.serial || self.blob().is_some_and(|it| it.0 == serial)
+        serial <= self.serial || self.next_serial() == Some(serial)
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -295,6 +302,7 @@ impl Courier {
         let is_passed_on =
             |it: &mut Fountain| is_on_fence && it.serial == serial && it.has(&payload);
         self.current = (self.withheld.take_if(is_passed_on)).or(self.current.take());
+        self.has_heard_own_beacon |= serial == self.serial;
         if let Some(next) = self.next_with(serial) {
             (next.is_spread, next.is_sighted) = (true, true);
         } else if !self.knows(serial) {
@@ -320,7 +328,7 @@ impl Courier {
                 if matches!(content, Content::Pieces { .. }) {
                     self.inbox.add_first_hand(serial, len, &payload, false);
                 }
-                if self.blob().is_none_or(|it| serial > it.0) {
+                if Some(serial) > self.next_serial() {
                     self.inbox.add_hearsay(serial, len, &payload);
                 }
             }
@@ -328,10 +336,10 @@ impl Courier {
         Some(())
     }
 
-    /// Enough pieces of an announcement, if there are by `slot`. One of an epoch that has begun is
-    /// held back until the run's deadline, so that no station changes its schedule in mid-run.
-    pub fn take_pieces(&mut self, slot: Slot) -> Option<Pieces> {
-        self.inbox.take(slot >= self.timing.slots_per_run)
+    /// Enough pieces of an announcement, if there are. One of an epoch that has begun is
+    /// held back until the run `is_over`, so that no station changes its schedule in mid-run.
+    pub fn take_pieces(&mut self, is_over: bool) -> Option<Pieces> {
+        self.inbox.take(is_over)
     }
 
     fn lane(&self, slot: Slot, frame: &[u8]) -> Option<Lane> {
@@ -381,7 +389,7 @@ mod tests {
         let bytes = postcard::to_allocvec(&secrets).unwrap();
         pin("epoch-keys", &bytes);
         let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
-        courier.pass_on(Fountain::new(3, &bytes));
+        courier.pass_on(Fountain::new(3, &bytes), &[]);
         courier.answer_roll();
         let keys = Keys::new(&[4; 32], 70);
         for (name, slots) in [("epoch-to-come", 0..40), ("epoch-in-force", 701..702)] {

@@ -11,9 +11,12 @@ use crate::{Field, FieldKind, Fleet, Run};
 const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 
 /// As a commit's lag, this names no commit. The lags just above it stand for the [`CAVEATS`], so a true
-/// lag of this or more goes on beyond them.
+/// lag of [`HOLDER`] or more goes on beyond them.
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
-const RESERVED_LAGS: u32 = OUTDATED - LONG_AGO;
+
+/// Stands for a lag of 0, at a rover that [holds a command](Entry::holds_command).
+const HOLDER: u32 = LONG_AGO - 1;
+const RESERVED_LAGS: u32 = OUTDATED - HOLDER;
 const LONGEST_LAG: u32 = u32::MAX / 2 - RESERVED_LAGS;
 
 const CAVEATS: [Caveat; 3] = [Caveat::Behind(0), Caveat::Copied, Caveat::Cramped];
@@ -40,6 +43,8 @@ pub(crate) struct Entry {
     /// The newest snapshot that it holds.
     pub snapshot: Option<Version>,
     pub caveat: Option<Caveat>,
+    /// With no fence, whether it could vote for a command that is due. It says so only if it has committed its snapshot.
+    pub holds_command: bool,
     pub values: Values,
 }
 
@@ -72,7 +77,8 @@ impl Entry {
                 LONG_AGO + 1 + CAVEATS.iter().position(|&it| it == caveat).unwrap_or(0) as u32
             }
             None => match snapshots.saturating_sub(count(self.committed)) as u32 {
-                lag @ ..LONG_AGO => lag,
+                0 if self.holds_command => HOLDER,
+                lag @ ..HOLDER => lag,
                 lag @ ..=LONGEST_LAG if self.committed.is_some() => lag + RESERVED_LAGS,
                 _ => LONG_AGO,
             },
@@ -112,7 +118,8 @@ impl Entry {
         let is_current = lags[1] & OUTDATED == 0;
         let commit_lag = (lags[1] >> COMMIT_LAG_BITS) * OUTDATED + lags[1] % OUTDATED;
         let commits = match commit_lag {
-            lag @ ..LONG_AGO => snapshots.checked_sub(lag.into())?,
+            lag @ ..HOLDER => snapshots.checked_sub(lag.into())?,
+            HOLDER => snapshots,
             LONG_AGO..OUTDATED => 0,
             lag => snapshots.checked_sub((lag - RESERVED_LAGS).into())?,
         };
@@ -124,6 +131,7 @@ impl Entry {
                 .map(|run| Version { is_current, run }),
             caveat: (commit_lag.checked_sub(LONG_AGO + 1))
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
+            holds_command: commit_lag == HOLDER,
             values,
         })
     }
@@ -296,6 +304,7 @@ fn an_entry_names_its_commit_however_far_that_is_behind_its_snapshot() {
                 run: run - 1,
             }),
             caveat: None,
+            holds_command: committed == Some(run - 1),
             values: Values::default(),
         };
         let mut bytes = [0; 8];

@@ -115,6 +115,20 @@ impl Proposal {
         }
     }
 
+    /// Has one that gossip has drafted from these `papers` name any `command` that a quorum of them holds.
+    #[must_use]
+    pub fn naming(mut self, fleet: &Fleet, papers: Papers<'_>, command: Option<u64>) -> Self {
+        let Papers { entries, base, .. } = papers;
+        let voters = super::quorum::entrants(fleet, entries);
+        let hold = |id| {
+            (entries.binary_search_by_key(&id, |it| it.0))
+                .is_ok_and(|at| entries[at].1.holds_command)
+        };
+        let name = |it| (fleet.link()).name_command(it, base.header(), &voters, command, hold);
+        self.snapshot.head.header = self.snapshot.head.header.map(name);
+        self
+    }
+
     pub fn epoch(&self) -> u32 {
         self.snapshot.head.epoch()
     }

@@ -139,7 +139,7 @@ impl Snapshot {
     }
 }
 
-fn entrants(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
+pub(super) fn entrants(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
     let rovers = entries.iter().copied().filter(|it| fleet.is_rover(it.0));
     rovers.map(entrant).collect()
 }

@@ -56,6 +56,7 @@ fn entry(snapshot: &Snapshot, tally: u32, priority: u32) -> Entry {
         committed: snapshot.run(),
         snapshot: snapshot.run().map(current),
         caveat: None,
+        holds_command: false,
         values,
     }
 }

@@ -134,6 +134,7 @@ impl Table {
             committed,
             snapshot: own.as_ref().and_then(|it| it.version(&self.fleet)),
             caveat: None,
+            holds_command: false,
             values,
         };
         (entry, bundle)

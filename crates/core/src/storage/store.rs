@@ -49,6 +49,8 @@ pub enum Record {
     Endorsed,
     /// The numbers that no run had.
     Skips,
+    /// When the fleet has rested.
+    Rests,
     /// The runs whose results others asked for in the last run.
     Asks,
     /// An input, by its place in the log.
@@ -72,6 +74,7 @@ impl Record {
             Record::Snapshot => (26, 0),
             Record::LinkEstimates => (40, 0),
             Record::Skips => (41, 0),
+            Record::Rests => (41, 1),
             Record::Asks => (42, 0),
             Record::Replica => (43, 0),
             Record::Outcome(run) => (3, run),
@@ -106,6 +109,7 @@ impl Record {
             Handovers,
             Endorsed,
             Skips,
+            Rests,
             Asks,
             Replica,
             Log,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quiet_mesh_core::change::{Changeover, Pending, Refusal, Standing, Successor};
 use quiet_mesh_core::{
-    Block, Courier, Enclosure, Fountain, Keys, MemoryStore, Plan, Planner, Recipient, Run,
+    Block, Courier, Enclosure, Fountain, Keys, MemoryStore, Plan, Planner, Recipient, Run, Serial,
     StationId, Time, abridge, unabridge,
 };
 use quiet_mesh_sim::Host;
@@ -28,6 +28,12 @@ pub(super) struct Identity {
     pub in_force: Held,
     /// With its keys, unless the station is shut out.
     pub pending: Option<(Held, Pending, Option<Keys>)>,
+    /// The epoch that made its folder.
+    pub joined: Serial,
+    /// Whether it has yet to hear that to be in force.
+    is_awaited: bool,
+    /// Whether the operator has given it the pending epoch, and it has not heard that spread.
+    is_handed: bool,
 }
 
 pub(super) struct Station {
@@ -44,8 +50,9 @@ pub(super) struct Station {
 }
 
 impl Station {
-    pub fn new(id: StationId, operator: &Operator) -> Self {
-        let (epoch, (keys, recipient)) = (operator.epochs[&0].clone(), operator.provision(id));
+    /// The hardware that `epoch` makes a folder for.
+    pub fn new(id: StationId, epoch: Arc<Signed>, operator: &Operator) -> Self {
+        let ((keys, recipient), joined) = (operator.provision(&epoch, id), epoch.serial);
         let fleet = epoch.fleet.clone();
         let in_force = Held { epoch, recipient };
         let mut station = Station {
@@ -55,6 +62,9 @@ impl Station {
             identity: Identity {
                 in_force,
                 pending: None,
+                joined,
+                is_awaited: joined > 0,
+                is_handed: false,
             },
             writes_left: None,
             clock_error: 0,
@@ -62,6 +72,7 @@ impl Station {
             salt: 0,
         };
         station.host.advance(Time::BeforeFirstRun);
+        station.await_epoch();
         station
     }
 
@@ -78,7 +89,15 @@ impl Station {
         let (fleet, salt) = (self.epoch().fleet.clone(), self.fresh_salt());
         (self.host.restart(&fleet, salt)).expect("a store opens in the epoch in force");
         self.changes = changeover(&self.identity.in_force, self.host.id, salt);
+        self.await_epoch();
         self.hold_pending();
+    }
+
+    fn await_epoch(&mut self) {
+        self.changes.await_epoch(self.identity.is_awaited);
+        if self.identity.is_awaited {
+            self.changes.courier.iter_mut().for_each(Courier::withhold);
+        }
     }
 
     /// Shows it the time, and has it do all that is then due.
@@ -98,23 +117,44 @@ impl Station {
     pub fn follow(&mut self, operator: &Operator) -> Result<(), Killed> {
         self.changes.follow(&mut self.host.node);
         for heard in self.changes.take_heard(&mut self.host.node) {
-            if let Some((bytes, is_in_beacon)) = heard.decode() {
-                _ = self.take(&bytes, is_in_beacon, operator)?;
+            if let Some((bytes, is_committed)) = heard.decode() {
+                _ = self.take(&bytes, is_committed, operator)?;
             }
         }
         let saved = self.identity.pending.as_ref().map(|it| it.1.standing);
-        if self.changes.confirmed().is_some() && saved == Some(Standing::Offered) {
+        if self.identity.is_awaited && !self.changes.awaits_epoch() {
             self.write()?;
-            (self.identity.pending.iter_mut()).for_each(|it| it.1.standing = Standing::Confirmed);
+            self.identity.is_awaited = false;
+        }
+        self.identity.is_handed &= !self
+            .changes
+            .courier
+            .as_ref()
+            .is_some_and(Courier::is_spread);
+        if self.changes.committed().is_some() && saved == Some(Standing::Offered) {
+            self.write()?;
+            (self.identity.pending.iter_mut()).for_each(|it| it.1.standing = Standing::Committed);
         }
         Ok(())
     }
 
+    /// The operator gives it an announcement.
+    pub fn hand(
+        &mut self,
+        epoch: &Signed,
+        operator: &Operator,
+    ) -> Result<Result<(), Refusal>, Killed> {
+        let answer = self.take(&epoch.announcement, false, operator)?;
+        self.identity.is_handed |= answer.is_ok();
+        self.hold_pending();
+        Ok(answer)
+    }
+
     /// Checks an announcement, and holds its epoch if the rules admit that.
-    pub fn take(
+    fn take(
         &mut self,
         heard: &[u8],
-        is_in_beacon: bool,
+        is_committed: bool,
         operator: &Operator,
     ) -> Result<Result<(), Refusal>, Killed> {
         let mut recipient = self.identity.in_force.recipient.clone();
@@ -125,7 +165,7 @@ impl Station {
             return Ok(Ok(()));
         };
         let new = Successor::of(&charter, &trailer);
-        let source = match self.changes.weigh(&new, is_in_beacon, &self.host.node) {
+        let source = match self.changes.weigh(&new, is_committed, &self.host.node) {
             Ok(Some(source)) => source,
             other => return Ok(other.map(drop)),
         };
@@ -139,12 +179,12 @@ impl Station {
             recipient,
         };
         let pending = Pending {
+            standing: new.standing(source),
+            has_keys: keys.is_some() && !new.ancestors.leave_out(self.epoch().serial),
             epoch: new,
-            standing: source.standing(),
-            has_keys: keys.is_some(),
         };
         self.write()?;
-        self.identity.pending = None;
+        (self.identity.pending, self.identity.is_handed) = (None, false);
         self.write()?;
         self.identity.pending = Some((held, pending, keys.map(|it| it.0)));
         self.hold_pending();
@@ -156,7 +196,7 @@ impl Station {
         let node = self.host.running().filter(|it| it.time().is_some())?;
         if !self.identity.in_force.epoch.fleet.plays(run) {
             return None;
-        } else if self.changes.is_shut_out(run) {
+        } else if self.changes.is_shut_out(run) || self.changes.awaits_epoch() {
             return Some(listening(block));
         }
         let Some((planner, begun)) = &mut self.planner else {
@@ -172,12 +212,10 @@ impl Station {
 
     fn hold_pending(&mut self) {
         let pending = self.identity.pending.as_ref();
-        let abridged =
-            pending.map(|it| abridge(&it.0.epoch.announcement, &self.epoch().common_text));
-        (self.changes).hold(
-            pending.map(|it| it.1.clone()),
-            &abridged.unwrap_or_default(),
-        );
+        let whole = pending.map_or(&[][..], |it| &it.0.epoch.announcement);
+        let abridged = abridge(whole, &self.epoch().common_text);
+        (self.changes).hold(pending.map(|it| it.1.clone()), whole, &abridged);
+        (self.changes.courier.iter_mut()).for_each(|it| it.is_handed = self.identity.is_handed);
         self.changes.follow(&mut self.host.node);
     }
 
@@ -198,6 +236,7 @@ impl Station {
         self.host.call(|node, _| node.end_epoch(deadline));
         self.write()?;
         (self.identity.in_force, self.identity.pending) = (held, None);
+        (self.identity.is_awaited, self.identity.is_handed) = (false, false);
         self.host.keys = keys.expect("an epoch is due only with its keys");
         self.write()?;
         let (fleet, salt) = (self.epoch().fleet.clone(), self.fresh_salt());
@@ -238,13 +277,7 @@ fn changeover(held: &Held, id: StationId, salt: u64) -> Changeover {
         epoch.serial,
         beacon,
     );
-    Changeover::new(
-        epoch.fleet.clone(),
-        id,
-        epoch.serial,
-        epoch.shift_ns,
-        Some(courier),
-    )
+    Changeover::new(epoch.fleet.clone(), id, epoch.serial, Some(courier))
 }
 
 /// The plan of a radio that searches, or is shut out.

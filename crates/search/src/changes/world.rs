@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use quiet_mesh_core::{Block, Decision, Event, PhaseKind, Run, RunReport, Serial, StationId, Time};
+use quiet_mesh_core::{Block, Decision, Event, PhaseKind, Role, Run, Serial, StationId, Time};
 use quiet_mesh_sim::Setup;
 use quiet_mesh_sim::air::Medium;
 
-use super::operator::Operator;
+use super::operator::{Operator, Signed};
 use super::station::{Station, listening};
 use crate::Coverage;
 
@@ -23,10 +24,12 @@ pub(super) struct World {
     pub acknowledged: BTreeMap<StationId, u64>,
     /// Every epoch that any station has been in.
     pub begun: BTreeSet<Serial>,
-    /// The fixed stations that have held each epoch.
+    /// The voters that have had the keys of each epoch while it was a command.
     holders: BTreeMap<Serial, BTreeSet<StationId>>,
-    /// The last run that any station has heard decided.
-    last_decided: Run,
+    /// Those that any station has taken for committed.
+    committed: BTreeSet<Serial>,
+    /// For each period, a digest of when and how far every fixed station has transmitted.
+    pub tap: Vec<u64>,
     pub faults: Vec<String>,
     pub coverage: Coverage,
     pub trace: Option<Vec<String>>,
@@ -37,7 +40,9 @@ impl World {
         let operator = Operator::new(&setup.fleet, setup.seed);
         let ids = 0..setup.fleet.roles().len() as StationId;
         World {
-            stations: ids.map(|id| Station::new(id, &operator)).collect(),
+            stations: ids
+                .map(|id| Station::new(id, operator.epochs[&0].clone(), &operator))
+                .collect(),
             operator,
             medium: Medium::new(setup.mesh.clone(), setup.seed),
             run: 0,
@@ -45,7 +50,8 @@ impl World {
             acknowledged: BTreeMap::new(),
             begun: [0].into(),
             holders: BTreeMap::new(),
-            last_decided: 0,
+            committed: [0].into(),
+            tap: Vec::new(),
             faults: Vec::new(),
             coverage: Coverage::new(),
             trace: keeps_trace.then(Vec::new),
@@ -72,6 +78,7 @@ impl World {
         let (run, timing) = (self.run, self.stations[0].epoch().fleet.timing().clone());
         let shifts = BTreeSet::from_iter(self.stations.iter().map(|it| it.epoch().shift_ns));
         self.count("periods with two timetables", shifts.len() > 1);
+        self.tap.push(0);
         let mut played = None;
         // A station may change to another part at the period's first reading.
         while let Some(shift_ns) = (self.stations.iter().map(|it| it.epoch().shift_ns))
@@ -143,15 +150,28 @@ impl World {
         let (run, is_on_fence) = (self.run, self.stations[0].epoch().fleet.fence().is_some());
         let plans = Vec::from_iter(self.stations.iter_mut().map(|it| {
             match it.epoch().shift_ns == shift_ns {
-                true => it
+                true if it.host.node.time().is_some() || !it.changes.awaits_epoch() => it
                     .plan(run, block)
                     .filter(|plan| it.clock_error == 0 && !plan.transmit.is_empty()),
-                false => {
-                    (has_beacon && it.is_up() && it.changes.searches()).then(|| listening(block))
-                }
+                _ => (has_beacon && it.is_up() && it.changes.searches()).then(|| listening(block)),
             }
         }));
         let plans = Vec::from_iter(plans.iter().map(Option::as_ref));
+        for (id, _) in &self.stations[0].identity.in_force.epoch.fleet.link().fixed {
+            let plan = plans[usize::from(*id)].filter(|it| it.transmit.iter().any(|&it| it > 0));
+            if let Some((plan, tap)) = plan.zip(self.tap.last_mut()) {
+                let heard = (
+                    *tap,
+                    shift_ns,
+                    block.index,
+                    id,
+                    &plan.transmit,
+                    &plan.speak,
+                    &plan.ranges,
+                );
+                *tap = BuildHasherDefault::<DefaultHasher>::new().hash_one(heard);
+            }
+        }
         for reception in self.medium.resolve(run, block.first_slot, &plans).iter() {
             let (slot, mut frame) = (reception.slot, vec![0; block.frame_len]);
             let opens = |&id: &StationId| self.stations[usize::from(id)].host.node.opens(slot);
@@ -163,7 +183,7 @@ impl World {
             speaker.changes.frame(&speaker.host.node, slot, &mut frame);
             for &id in reception.listeners {
                 let it = &mut self.stations[usize::from(id)];
-                if it.epoch().shift_ns != shift_ns {
+                if it.epoch().shift_ns != shift_ns || it.host.node.time().is_none() {
                     if it.changes.overhear(&frame) {
                         *self
                             .coverage
@@ -194,46 +214,52 @@ impl World {
             station.epoch().clone(),
             std::mem::take(&mut station.host.events),
         );
-        let (node, is_decided) = (&station.host.node, |it: &&RunReport| it.stall.is_none());
-        let decided = (node.last_report().filter(is_decided).map(|it| it.run))
-            .or(node.last_commit().map(|it| it.run));
-        self.last_decided = self.last_decided.max(decided.unwrap_or(0));
-        let (fleet, has_right_clock) = (&epoch.fleet, station.clock_error == 0);
-        if let Some((held, _, keys)) = station.identity.pending.clone() {
-            (self.holders.entry(held.epoch.serial).or_default())
-                .extend(fleet.index_of(id).map(|_| id));
-            let stays = held.epoch.fleet.roles()[usize::from(id)] != quiet_mesh_core::Role::Retired;
-            if keys.is_some() != stays {
+        let (node, fleet) = (&station.host.node, &epoch.fleet);
+        let has_decided =
+            node.status().decided || node.last_report().is_some_and(|it| it.stall.is_none());
+        let (committed, awaits) = (
+            station.changes.committed().cloned(),
+            station.changes.awaits_epoch(),
+        );
+        let has_right_clock = station.clock_error == 0;
+        if let Some((held, pending, _)) = station.identity.pending.clone() {
+            let holders = self.holders.entry(held.epoch.serial).or_default();
+            holders.extend((pending.has_keys && fleet.may_vote(id)).then_some(id));
+            let is_due = self.has_keys_of(id, &held.epoch);
+            if pending.has_keys != is_due {
                 self.fail(format!(
                     "station {id} has keys that are not its due, or lacks its own"
                 ));
             }
         }
-        if self.begun.insert(epoch.serial) {
+        if let Some(it) = committed.filter(|it| self.committed.insert(it.epoch.serial)) {
+            let holders = self.holders.get(&it.epoch.serial).map_or(0, BTreeSet::len);
+            if !it.epoch.is_forced && (!has_decided || holders < fleet.link().floor.quorum.into()) {
+                self.fail("a change took force that no quorum of its holders had committed");
+            }
+            if (self.committed.iter()).any(|&other| !self.operator.descends(it.epoch.serial, other))
+            {
+                self.fail("two rival epochs are committed");
+            }
+        }
+        if !awaits && self.begun.insert(epoch.serial) {
             self.note(format!("station {id} begins epoch {}", name(epoch.serial)));
             self.count("changes that began", true);
-            self.count("changes that began late", self.run > fleet.link().start.run);
-            if self
-                .begun
-                .iter()
-                .any(|&it| !self.operator.descends(epoch.serial, it))
-            {
+            self.count(
+                "changes that began late",
+                self.run >= fleet.link().start.run,
+            );
+            if (self.begun.iter()).any(|&it| {
+                !self.operator.descends(epoch.serial, it)
+                    && !self.operator.descends(it, epoch.serial)
+            }) {
                 self.fail("two rival epochs have begun");
             }
-            let holders = self.holders.get(&epoch.serial).map_or(0, BTreeSet::len);
-            let parents_rest = epoch
-                .parent
-                .map_or(1, |it| self.operator.epochs[&it].fleet.rest());
-            let has_committed =
-                holders > 0 && self.last_decided + 2 * parents_rest >= fleet.link().start.run;
-            if !has_committed
-                && fleet
-                    .fence()
-                    .is_some_and(|it| 5 * holders < 4 * it.fence().stations.len())
+            if has_right_clock
+                && self.run + 1 < fleet.link().start.run
+                && fleet.rest() == 1
+                && self.stations[usize::from(id)].identity.joined != epoch.serial
             {
-                self.fail("an epoch began with no commit, and without the whole fence");
-            }
-            if has_right_clock && self.run + 1 < fleet.link().start.run {
                 self.fail("an epoch began before its first run");
             }
         }
@@ -250,6 +276,15 @@ impl World {
                 _ => {}
             }
         }
+    }
+
+    /// Whether `epoch` has the hardware that is station `id`.
+    pub fn has_keys_of(&self, id: StationId, epoch: &Signed) -> bool {
+        let joined = self.stations[usize::from(id)].identity.joined;
+        epoch.fleet.roles()[usize::from(id)] != Role::Retired
+            && epoch.memberships[usize::from(id)].since
+                == self.operator.epochs[&joined].fleet.epoch()
+            && self.operator.descends(epoch.serial, joined)
     }
 
     fn take_decision(&mut self, run: Run, decision: Decision, epoch: Serial) {

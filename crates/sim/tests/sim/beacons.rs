@@ -1,6 +1,6 @@
 //! One run's beacon brings the epoch in force to a station that was away.
 
-use quiet_mesh_core::{Class, Courier, Fountain, PhaseKind, Slot, StationId, Timing};
+use quiet_mesh_core::{Class, Courier, Fountain, PhaseKind, StationId, Timing};
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_sim::on_frames;
 
@@ -35,7 +35,7 @@ fn still_behind(scenario: &Scenario, len: usize, runs: usize) -> Vec<StationId> 
         }));
     }
     let lacks = |&id: &StationId| {
-        let pieces = behind[usize::from(id)].take_pieces(Slot::MAX);
+        let pieces = behind[usize::from(id)].take_pieces(true);
         pieces.and_then(|it| it.decode()).as_ref() != Some(&bytes)
     };
     ids.iter().copied().filter(lacks).collect()

@@ -1,14 +1,13 @@
 //! What is wrong with a station as it stands. The [journal](super::journal) adds what has happened.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use quiet_mesh_client::Voting;
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{DiskTask, Shared, State, hearing};
-use crate::fleet::{BY_HAND, Identity, unsaved};
+use crate::fleet::{BY_HAND, unsaved};
 
 /// Lost frames may shut a cell for fewer runs in a row.
 const RUNS_SHUT: u32 = 3;
@@ -105,21 +104,15 @@ fn lone_relay(state: &State) -> Option<String> {
 }
 
 fn lone_epoch(state: &State) -> Option<String> {
-    let is_late =
-        |it: &&Arc<Identity>| state.next().is_none() && Some(it.first_run()) <= state.last_run;
-    if let Some(late) = state.pending.as_ref().filter(is_late) {
-        return Some(format!(
-            "epoch {} is late, since this station has not heard most of the fleet to hold it, and may be the \
-             only one. It takes force once a break is mended. If that cannot wait, repeat the change --via a station that hears most relays",
-            late.fleet.epoch()
-        ));
-    }
-    let played = (state.last_run? + 1).checked_sub(state.identity.first_run())?;
-    let epoch = state.identity.fleet.epoch();
-    (epoch > 0 && played > 1 && state.changes.runs_lost() * state.identity.fleet.rest() > played).then(|| {
+    let late = state
+        .pending
+        .as_ref()
+        .filter(|_| state.changes.committed().is_none())?;
+    (Some(late.first_run()) <= state.last_run).then(|| {
         format!(
-            "the station has not heard its fleet since before epoch {epoch}. If it was the only one \
-             to be given that, the change is not in force: repeat it --via another"
+            "epoch {} is late, since no run has committed it. It takes force once a quorum holds it, as after a \
+             break is mended. If that cannot wait, repeat the change --via a station whose runs commit",
+            late.fleet.epoch()
         )
     })
 }

@@ -26,9 +26,11 @@ fn last_outcomes(shared: &Shared) -> Result<Vec<Outcome>, StoreError> {
     let (Some(last), taken_back_from) = (state.last_run, state.node.taken_back_from()) else {
         return Ok(Vec::new());
     };
+    let numbering = state.node.numbering().clone();
     drop(state);
     let runs = shared.store.ended_runs(0..=last)?.into_iter().rev();
-    let runs = runs.filter(|&it| it < taken_back_from.unwrap_or(Run::MAX));
+    let runs =
+        runs.filter(|&it| it < taken_back_from.unwrap_or(Run::MAX) && !numbering.rests_in(it));
     let (mut outcomes, mut commits) = (Vec::new(), 0);
     for run in runs.take(MOST_RECALLED) {
         let outcome = Outcome::load(run, &shared.store)?;

@@ -49,7 +49,13 @@ impl<'a> Records<'a> {
 
     pub fn report(&self, run: Run) -> Result<RunReport, StoreError> {
         let (state, station) = (self.shared.lock(), self.identity.id());
-        if is_settled(&state, run) {
+        if Some(run) <= state.last_run && state.node.numbering().rests_in(run) {
+            return Ok(RunReport::without_outcome(
+                station,
+                run,
+                RunStatus::NoRecord,
+            ));
+        } else if is_settled(&state, run) {
             let taken_back_from = state.node.taken_back_from();
             drop(state);
             return saved_report(self.store, &self.identity, run, taken_back_from);
@@ -97,8 +103,10 @@ impl<'a> Records<'a> {
     pub fn first_from(&self, from: Run) -> Result<Option<RunReport>, StoreError> {
         // What leaves the memory is in the store, so they are asked in that order.
         let unsaved = self.shared.lock().node.first_unsaved(from);
-        let first = self.store.next_run(from)?.into_iter().chain(unsaved).min();
-        first.map(|run| self.report(run)).transpose()
+        match self.store.next_run(from)?.into_iter().chain(unsaved).min() {
+            Some(run) if self.numbering().rests_in(run) => self.first_from(run + 1),
+            first => first.map(|run| self.report(run)).transpose(),
+        }
     }
 
     /// What a client that has been told of the runs before `next` must know of a wrong clock. The
@@ -149,7 +157,7 @@ impl<'a> Records<'a> {
                 break Some(run);
             }
             bytes += serde_json::to_vec(&report).expect("plain data").len();
-            runs.push(report);
+            runs.extend((!self.numbering().rests_in(run)).then_some(report));
             from = run + 1;
         };
         Ok(RunPage { runs, next })

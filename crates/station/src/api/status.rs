@@ -52,6 +52,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         virtual_clock: state.clock_waits,
         last_run: state.last_run,
         skipped: state.node.numbering().clone(),
+        rests: state.node.numbering().rests.clone(),
         recovering: node.recovering,
         disk_failing: state.faults.any(),
         input: (filled.map(|(field, value)| FieldValue {

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use quiet_mesh_core::change::{Refusal, Source, Standing};
 use quiet_mesh_core::{Recent, abridge, erase_stack, unabridge};
+use quiet_mesh_radio::Planning;
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
 use super::faults::DiskTask;
 use super::former::StepBack;
-use super::gate::{Gate, GateOrders};
+use super::gate::{Gate, GateOrders, planning};
 use super::{Shared, State, random_salt};
 use crate::Folder;
 use crate::fleet::{
     Arrival, Identity, Outlook, RadioClock, Recovery, ShutOut, epochs, install_announcement,
+    note_in_force,
 };
 
 impl Disk {
@@ -22,28 +24,34 @@ impl Disk {
         &self,
         shared: &Shared,
         heard: &[u8],
-        is_in_beacon: bool,
+        is_committed: bool,
     ) -> Result<()> {
         let (current, pending) = shared.update(|it| (it.identity.clone(), it.pending.clone()));
-        // A station that has lost its epoch's files can still take a whole one.
-        let bytes =
-            unabridge(heard, &current.common_text().unwrap_or_default()).unwrap_or_default();
+        // A station that has lost its epoch's files can still take a whole one. One that was abridged by
+        // another epoch is not for this station.
+        let Some(bytes) = unabridge(heard, &current.common_text().unwrap_or_default()) else {
+            return Ok(());
+        };
         let cannot_install = "cannot install the announcement that was heard";
-        let read = pending.unwrap_or(current).read_announcement(&bytes);
+        let read = current.read_announcement(&bytes);
+        let read = read.or_else(|error| pending.ok_or(error)?.read_announcement(&bytes));
         let (roster, _) = read.context(cannot_install)?;
+        let new = roster.as_successor();
         let weighed = shared.update(|state| {
-            let source = state
-                .changes
-                .weigh(&roster.as_successor(), is_in_beacon, &state.node)?;
+            let source = state.changes.weigh(&new, is_committed, &state.node)?;
             let clock = state.radio_clock();
             // It is passed on before it is saved, or every hop would wait for a card.
-            if source == Some(Source::Offer) && clock == RadioClock::Believed && !is_in_beacon {
-                (state.changes).hold(Some(roster.pending(Standing::Offered, false)), heard);
+            if source == Some(Source::Offer) && clock == RadioClock::Believed && !is_committed {
+                (state.changes).hold(
+                    Some(roster.pending(Standing::Offered, false)),
+                    &bytes,
+                    heard,
+                );
                 state.pending = None;
             }
-            Ok(source.map(|it| (it, clock)))
+            Ok(source.map(|it| (it, clock, state.changes.named())))
         });
-        let (source, clock) = match weighed {
+        let (source, clock, named) = match weighed {
             Ok(Some(news)) => news,
             Err(refusal @ Refusal::OtherParent(_)) => return Err(refusal).context(cannot_install),
             Ok(None) | Err(_) => return Ok(()),
@@ -51,6 +59,7 @@ impl Disk {
         let arrival = Arrival {
             recovery: Recovery { clock, fresh: None },
             is_heard: true,
+            named,
             ..Arrival::by(source)
         };
         let installed = install_announcement(&self.folder, &bytes, arrival, &self.catalog);
@@ -60,7 +69,7 @@ impl Disk {
             // A disk that could not keep it must not keep the station on the air.
             Err(Ok(shut_out)) => {
                 let outlook = Outlook {
-                    pending: Some(roster.pending(source.standing(), false)),
+                    pending: Some(roster.pending(new.standing(source), false)),
                     announcement: bytes,
                     identity: None,
                     shut_out: Some(shut_out),
@@ -71,16 +80,20 @@ impl Disk {
         }
     }
 
-    /// Saves what the station has learned of the pending epoch: that it has spread, or is confirmed.
+    /// Saves what the station has learned of the pending epoch: that it has spread, or is committed.
     pub(super) fn note_progress(&self, shared: &Shared) {
-        let (confirmed, pending) = shared.update(|state| {
+        let (committed, pending, in_force) = shared.update(|state| {
+            let committed = state.changes.committed().map(|it| it.epoch.serial);
+            let in_force = (!state.is_awaited).then(|| state.identity.fleet.epoch());
             (
-                state.changes.confirmed().map(|it| it.epoch.serial),
-                state.pending.clone(),
+                committed,
+                state.pending.clone().filter(|_| !state.is_unspread),
+                in_force,
             )
         });
+        in_force.inspect(|&epoch| note_in_force(&self.folder, epoch));
         pending.iter().for_each(|it| it.note_spread());
-        confirmed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));
+        committed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));
         self.mark_in_time(shared);
     }
 
@@ -106,9 +119,21 @@ impl Disk {
             .unwrap_or_default();
         let abridged = abridge(&outlook.announcement, &known);
         let is_unspread = next.as_ref().is_some_and(|it| it.identity.is_unspread());
+        let is_awaited = shared.lock().identity.clone().is_awaited();
         shared.update(|state| {
+            state.is_awaited &= is_awaited;
+            state
+                .changes
+                .await_epoch(state.changes.awaits_epoch() && is_awaited);
             state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
-            state.changes.hold(outlook.pending, &abridged);
+            state
+                .changes
+                .hold(outlook.pending, &outlook.announcement, &abridged);
+            state
+                .changes
+                .courier
+                .iter_mut()
+                .for_each(|it| it.is_handed = is_unspread);
             state.pending = next.as_ref().map(|it| it.identity.clone());
             (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
             shared.gate().expect(next, state.gate_orders());
@@ -234,16 +259,19 @@ impl State {
     pub fn next(&self) -> Option<&Arc<Identity>> {
         self.pending
             .as_ref()
-            .filter(|_| self.changes.confirmed().is_some())
+            .filter(|_| self.changes.next().is_some())
     }
 
     pub(super) fn gate_orders(&self) -> GateOrders {
         let shut_out = self
             .shut_out
             .as_ref()
-            .filter(|_| self.changes.confirmed().is_some());
+            .filter(|_| self.changes.next().is_some());
+        // A rover that roams a fence speaks only where it is invited, which shows its epoch to be in force.
+        let speaks_unasked = planning(&self.identity) != Planning::Cued;
         GateOrders {
-            is_confirmed: self.next().is_some(),
+            is_due: self.next().is_some(),
+            only_listens: self.changes.awaits_epoch() && speaks_unasked,
             shut_out_from: shut_out.map(|it| it.first_run),
         }
     }
@@ -260,6 +288,6 @@ impl State {
         let saved = self.last_run.filter(|&run| !self.node.is_saving(run))?;
         self.shut_out
             .as_ref()
-            .filter(|it| it.first_run <= saved + 1 && self.changes.confirmed().is_some())
+            .filter(|it| it.first_run <= saved + 1 && self.changes.next().is_some())
     }
 }

@@ -14,7 +14,9 @@ use crate::fleet::Identity;
 /// What the gate is to do about the pending epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct GateOrders {
-    pub is_confirmed: bool,
+    /// Whether it begins with its first run.
+    pub is_due: bool,
+    pub only_listens: bool,
     pub shut_out_from: Option<Run>,
 }
 
@@ -23,12 +25,14 @@ pub(super) struct Gate {
     pub draws: Draws,
     /// Those of the next epoch, whose first plans may be due before it begins.
     pub next: Option<Draws>,
-    /// Those of an epoch that is only offered. They are at hand, so that no disk holds up its confirmation.
+    /// Those of an epoch that is only offered. They are at hand, so that no disk holds it up once it is committed.
     offered: Option<Draws>,
     /// The epochs that the station [may return to](super::former::Former), in order.
     pub former: Vec<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
     pub shut_out_from: Option<Run>,
+    /// Whether its hardware is new, and the epoch may never take force.
+    only_listens: bool,
     pub clock: Timekeeper,
     /// How long the radio's clock last took to answer.
     pub delay: Duration,
@@ -49,6 +53,7 @@ impl Gate {
             offered: None,
             former: Vec::new(),
             shut_out_from: None,
+            only_listens: true,
             delay: Duration::ZERO,
             asked_at: None,
             bad_reading: None,
@@ -79,10 +84,10 @@ impl Gate {
     }
 
     pub fn obey(&mut self, orders: GateOrders) {
-        if let Some(confirmed) = self.offered.take_if(|_| orders.is_confirmed) {
-            self.next = Some(confirmed);
+        if let Some(committed) = self.offered.take_if(|_| orders.is_due) {
+            self.next = Some(committed);
         }
-        self.shut_out_from = orders.shut_out_from;
+        (self.shut_out_from, self.only_listens) = (orders.shut_out_from, orders.only_listens);
     }
 
     /// Goes on in `epoch`, if that is the next.
@@ -157,10 +162,12 @@ impl Gate {
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
             .is_some_and(|first| run >= first);
-        plays.then(|| match is_shut_out || is_early {
-            true => listening(&layout),
-            false => carrier.or_else(|| draws.plan(run, block, fix)),
-        })?
+        plays.then(
+            || match is_shut_out || is_early || self.only_listens && !is_next {
+                true => listening(&layout),
+                false => carrier.or_else(|| draws.plan(run, block, fix)),
+            },
+        )?
     }
 
     pub fn sync_words(&self, run: Run) -> Option<SyncWords> {

@@ -321,7 +321,7 @@ fn boot_node(
     let outlook = Outlook::read(folder, &identity, catalog)?;
     let is_confirmed = outlook
         .pending
-        .is_some_and(|it| it.standing == Standing::Confirmed);
+        .is_some_and(|it| it.standing == Standing::Committed);
     let has_written = |next: &Identity| match &node {
         Ok(node) => is_confirmed && node.saved_at().and_then(Time::run) >= Some(next.first_run()),
         Err(error) => matches!(error, StoreError::Foreign(_)),

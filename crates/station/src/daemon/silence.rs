@@ -9,6 +9,11 @@ pub(crate) enum Silence {
     Clock(BadReading),
     #[error("the station is silent until epoch {0} begins, with run {1}")]
     Early(u32, Run),
+    #[error(
+        "the station is silent, and takes no input, until it hears that epoch {0} is in force. If another \
+         change has won, its folder is void"
+    )]
+    Awaits(u32),
     #[error("the station is silent, and keeps its inputs: it has no fix")]
     NoFix,
     #[error("the station is silent: its fix is in degrees, and its fleet has no origin")]

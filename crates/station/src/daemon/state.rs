@@ -42,6 +42,8 @@ pub(crate) struct State {
     pub(super) saved_standing: Option<Standing>,
     /// Whether the disk says that only this station may have it.
     pub(super) is_unspread: bool,
+    /// And that it has never heard its own epoch to be in force.
+    pub(super) is_awaited: bool,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
     /// The gate's.
@@ -129,7 +131,7 @@ struct Chores {
     reloads: Vec<u64>,
     announcements: Vec<Heard>,
     is_taking_announcement: bool,
-    /// Whether an epoch has just begun or been confirmed, and the disk has yet to follow.
+    /// Whether an epoch has just begun or been committed, and the disk has yet to follow.
     is_settling_in: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<StepBack>,
@@ -173,6 +175,7 @@ impl State {
             keys_from: node.keys().run(),
             node,
             salt,
+            is_awaited: changes.awaits_epoch(),
             changes,
             announcement_error: None,
             identity,
@@ -290,7 +293,10 @@ impl State {
 
     /// Why the station is off the air, though its radio has a clock.
     pub fn silence(&self) -> Option<Silence> {
-        (self.silence).or(self.is_uninvited.then_some(Silence::NotInvited))
+        let awaits = || Silence::Awaits(self.identity.fleet.epoch());
+        (self.silence)
+            .or(self.changes.awaits_epoch().then(awaits))
+            .or(self.is_uninvited.then_some(Silence::NotInvited))
     }
 
     pub(super) fn plan(&mut self, index: u64) -> Option<Plan> {
@@ -369,13 +375,13 @@ impl State {
     /// Whether the station knows more of the pending epoch than its disk does.
     fn has_progress(&self) -> bool {
         let standing = self.changes.pending().map(|it| it.standing);
-        let is_spread = self
-            .changes
-            .courier
-            .as_ref()
-            .is_some_and(Courier::is_spread);
-        self.is_unspread && is_spread
-            || standing == Some(Standing::Confirmed) && standing > self.saved_standing
+        self.is_unspread && self.is_spread()
+            || self.is_awaited && !self.changes.awaits_epoch()
+            || standing == Some(Standing::Committed) && standing > self.saved_standing
+    }
+
+    fn is_spread(&self) -> bool {
+        (self.changes.courier.as_ref()).is_some_and(Courier::is_spread)
     }
 
     pub(super) fn settled_in(&mut self) {
@@ -456,6 +462,7 @@ impl State {
             pending: _,
             saved_standing: _,
             is_unspread: _,
+            is_awaited: _,
             shut_out: _,
             // The radio's thread renews these.
             silence: _,
@@ -610,7 +617,8 @@ impl State {
             )))
         } else if self.has_progress() {
             self.saved_standing = self.changes.pending().map(|it| it.standing);
-            (self.is_unspread, self.chores.is_settling_in) = (false, true);
+            self.is_unspread &= !self.is_spread() && self.changes.committed().is_none();
+            (self.is_awaited, self.chores.is_settling_in) = (self.changes.awaits_epoch(), true);
             Some(Chore::NoteProgress)
         } else if let Some(back) = self.chores.back_to {
             Some(Chore::GoBack(back))

@@ -107,6 +107,7 @@ impl Roster {
             ledger: self.ledger.to_bytes(),
             is_theft: self.is_theft,
             table_history: self.table_history.clone(),
+            is_forced: self.is_forced,
         }
     }
 
@@ -131,6 +132,7 @@ impl Roster {
             ledger: Ledger::from_bytes(&trailer.ledger),
             is_theft: trailer.is_theft,
             table_history: trailer.table_history,
+            is_forced: trailer.is_forced,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)

@@ -8,8 +8,12 @@ use quiet_mesh_core::{Courier, Fountain};
 
 use super::identity::ANNOUNCEMENT;
 use super::{Identity, unsaved};
+use crate::Folder;
 
-/// Marks a pending epoch that is confirmed.
+/// Marks new hardware's epoch, until it has heard that to be in force.
+pub(super) const AWAITED: &str = "awaited";
+
+/// Marks a pending epoch that is committed.
 pub(super) const CONFIRMED: &str = "confirmed";
 
 /// Marks an epoch that the station was only told the others have.
@@ -18,8 +22,14 @@ pub(super) const CAUGHT_UP: &str = "caught-up";
 /// Marks an epoch that the station was handed, until it has heard that another has it.
 pub(super) const UNSPREAD: &str = "unspread";
 
-/// Releases up to 0.14.0 had earlier layouts. They began every epoch that had spread, and marked none as confirmed.
+/// Releases up to 0.14.0 had earlier layouts. They began every epoch that had spread, and marked none as committed.
 const FIRST_LAYOUT_TO_CONFIRM: u8 = 7;
+
+/// Lets new hardware whose `folder` was made for `epoch` take part at once, since that is in force. After a
+/// failure it only waits to hear so.
+pub fn note_in_force(folder: &Folder, epoch: u32) {
+    drop(fs::remove_file(folder.epoch(epoch).join(AWAITED)));
+}
 
 impl Identity {
     /// The station's part in changes during this epoch.
@@ -31,13 +41,22 @@ impl Identity {
         if self.has_mark(CAUGHT_UP) || self.is_newcomer() {
             courier.iter_mut().for_each(Courier::withhold);
         }
-        Ok(Changeover::new(
-            self.fleet.clone(),
-            self.id(),
-            self.serial(),
-            self.card.roster.shift_ns,
-            courier,
-        ))
+        let mut changes = Changeover::new(self.fleet.clone(), self.id(), self.serial(), courier);
+        changes.await_epoch(self.is_awaited());
+        Ok(changes)
+    }
+
+    /// Whether its folder was made with a command, and has never heard that to be in force.
+    pub fn is_awaited(&self) -> bool {
+        self.has_mark(AWAITED)
+    }
+
+    /// What the station passes on of this epoch while it is pending. The operator's word alone must not spread.
+    pub(super) fn passed_on(&self) -> Result<Vec<u8>> {
+        match self.has_mark(CAUGHT_UP) {
+            true => Ok(Vec::new()),
+            false => self.announcement(),
+        }
     }
 
     /// Whether the hardware came with this epoch. It has that whether or not the fleet was ever given it.
@@ -52,7 +71,7 @@ impl Identity {
             || self.is_entered()
             || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_unspread();
         if is_confirmed {
-            Standing::Confirmed
+            Standing::Committed
         } else {
             Standing::Offered
         }

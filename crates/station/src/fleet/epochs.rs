@@ -26,7 +26,7 @@ const INCOMING: &str = "incoming";
 /// Where an epoch lies while it is being erased.
 const OUTGOING: &str = "outgoing";
 
-/// Start the name of an announcement that the station could not join, once it is confirmed and before.
+/// Start the name of an announcement that the station could not join, once it is committed and before.
 const REFUSED: &str = "refused-";
 const OFFERED: &str = "offered-";
 
@@ -34,7 +34,7 @@ const OFFERED: &str = "offered-";
 pub(super) struct Epochs<'a> {
     pub folder: &'a Folder,
     pub in_force: Identity,
-    /// In the order of their numbers. Only confirmed ones are ever several.
+    /// In the order of their numbers. Only committed ones are ever several.
     pub waiting: Vec<Identity>,
     /// The later epochs that it has no keys for, in the order of their numbers.
     pub refused: Vec<Refused>,
@@ -103,6 +103,7 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         announcement: identity.announcement()?,
         rest: identity.card.roster.rest,
         table_history: identity.card.roster.table_history.clone(),
+        is_awaited: identity.is_awaited(),
     };
     Ok((outfit, identity.radio_fleet()))
 }
@@ -191,15 +192,20 @@ impl<'a> Epochs<'a> {
         first.map(|(roster, standing, has_keys)| roster.pending(standing, has_keys))
     }
 
-    /// The standing that `new` gets here.
-    pub fn admit(&self, new: &Roster, source: Source) -> Result<Standing, Refusal> {
+    /// The standing that `new` gets here. Only the running station knows which command is `named`.
+    pub fn admit(
+        &self,
+        new: &Roster,
+        source: Source,
+        named: Option<Serial>,
+    ) -> Result<Standing, Refusal> {
         let holdings = Holdings {
             in_force: self.in_force.serial(),
             is_newcomer: self.in_force.is_newcomer(),
             pending: self.pending(),
+            named,
         };
-        let run = self.in_force.open_keys().map_or(0, |(_, keys)| keys.run());
-        holdings.admit(&new.as_successor(), source, run)
+        holdings.admit(&new.as_successor(), source)
     }
 
     /// Keeps the announcement of an epoch that the station cannot join, in the place of any other.
@@ -211,7 +217,7 @@ impl<'a> Epochs<'a> {
     ) -> io::Result<()> {
         // The first that shut the station out says from when it is silent.
         let is_enough = |it: &Refused| match it.standing {
-            Standing::Confirmed => roster.follows(&it.roster),
+            Standing::Committed => roster.follows(&it.roster),
             Standing::Offered => it.bytes == bytes && standing == Standing::Offered,
         };
         if !self.refused.iter().any(is_enough) {
@@ -222,7 +228,7 @@ impl<'a> Epochs<'a> {
     }
 
     /// Erases the later epochs, before `new` is put in place, so that no crash leaves two rivals. One that is
-    /// confirmed stays if it is of the same line, and the station plays the two in turn.
+    /// committed stays if it is of the same line, and the station plays the two in turn.
     fn make_way_for(&self, new: &Roster) -> io::Result<()> {
         let is_before = |a: &Roster, b: &Roster| b.follows(a) && a.first_run < b.first_run;
         for it in &self.refused {
@@ -232,7 +238,7 @@ impl<'a> Epochs<'a> {
             }
         }
         let stays = |it: &&Identity| {
-            it.standing() == Standing::Confirmed && is_before(&it.card.roster, new)
+            it.standing() == Standing::Committed && is_before(&it.card.roster, new)
         };
         (self.waiting.iter().filter(|it| !stays(it)))
             .try_for_each(|it| discard(self.folder, it.fleet.epoch()))
@@ -269,15 +275,15 @@ impl<'a> Epochs<'a> {
 fn refused_path(folder: &Folder, serial: Serial, standing: Standing) -> PathBuf {
     folder.identity().join(match standing {
         Standing::Offered => format!("{OFFERED}{serial}"),
-        Standing::Confirmed => format!("{REFUSED}{serial}"),
+        Standing::Committed => format!("{REFUSED}{serial}"),
     })
 }
 
-/// Notes that the pending epoch is confirmed. After a disk has failed at that, a start waits for its beacon.
+/// Notes that the pending epoch is committed. After a disk has failed at that, a start waits for its beacon.
 pub(crate) fn confirm(folder: &Folder, serial: Serial, epoch: Option<&Identity>) {
     let _turn = lock(folder);
     let [old, new] =
-        [Standing::Offered, Standing::Confirmed].map(|it| refused_path(folder, serial, it));
+        [Standing::Offered, Standing::Committed].map(|it| refused_path(folder, serial, it));
     match epoch {
         Some(epoch) if epoch.is_on_disk().is_ok_and(|it| it) => epoch.mark(CONFIRMED),
         _ => drop(fs::rename(old, new)),
@@ -297,7 +303,7 @@ pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<
         .filter(|(_, path)| path.extension().is_none())
         .filter_map(|(name, path)| {
             let standing = match name {
-                _ if name.starts_with(REFUSED) => Standing::Confirmed,
+                _ if name.starts_with(REFUSED) => Standing::Committed,
                 _ if name.starts_with(OFFERED) => Standing::Offered,
                 _ => return None,
             };

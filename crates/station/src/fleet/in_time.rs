@@ -21,7 +21,7 @@ pub fn mark_next_epoch(folder: &Folder, catalog: &Catalog) -> Result<()> {
     let own = epochs::current(folder, catalog)?;
     let next = Outlook::read(folder, &own, catalog)?.identity;
     let is_sure =
-        |it: &&Identity| it.standing() == Standing::Confirmed && it.fleet.is_rover(it.id());
+        |it: &&Identity| it.standing() == Standing::Committed && it.fleet.is_rover(it.id());
     let Some(next) = next
         .as_ref()
         .filter(|it| is_sure(it) && folder.store().exists())

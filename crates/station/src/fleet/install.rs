@@ -5,12 +5,12 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::change::{Refusal, Source, Standing};
 use quiet_mesh_core::{
-    Catalog, Enclosure, Recipient, Role, Run, Site, StationId, StoreError, erasing_stack,
+    Catalog, Enclosure, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
     taken_back_from,
 };
 
 use super::announcement::Announcement;
-use super::courier::{CAUGHT_UP, CONFIRMED, UNSPREAD};
+use super::courier::{CAUGHT_UP, CONFIRMED, UNSPREAD, note_in_force};
 use super::epochs::{self, Epochs};
 use super::erasure::MENDED;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
@@ -60,7 +60,7 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
     let new = epochs::current(from, catalog)?;
     if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
         epochs.in_force.check_successor(&new)?;
-        (epochs.admit(&new.card.roster, Source::Visit))
+        (epochs.admit(&new.card.roster, Source::Visit, None))
             .with_context(|| format!("cannot install {}", from.path().display()))?;
         // Its keys are other ones.
         ensure!(
@@ -133,9 +133,9 @@ pub fn catch_up(
     catalog: &Catalog,
 ) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let (in_force, new) = (&epochs.in_force, epochs.last().read_announcement(bytes)?.0);
+    let (in_force, new) = (&epochs.in_force, epochs.read_announcement(bytes)?.0);
     ensure!(
-        epochs.admit(&new, Source::Visit).is_err() || run_with_fleet < Some(new.first_run),
+        epochs.admit(&new, Source::Visit, None).is_err() || run_with_fleet < Some(new.first_run),
         "the other stations do not have this epoch in force: this one has just played a run with them in epoch {}. Give it without --catch-up",
         in_force.fleet.epoch()
     );
@@ -162,6 +162,7 @@ pub(crate) struct Arrival<'a> {
     pub mark: Option<&'static str>,
     /// Whether this is the station's own process, which keeps in memory an epoch that its disk does not take.
     pub is_heard: bool,
+    pub named: Option<Serial>,
 }
 
 impl Arrival<'_> {
@@ -171,6 +172,7 @@ impl Arrival<'_> {
             recovery: Recovery::default(),
             mark: None,
             is_heard: false,
+            named: None,
         }
     }
 }
@@ -184,12 +186,15 @@ pub(crate) fn install_announcement(
 ) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let last = epochs.last();
-    let (mut roster, enclosure) = last.read_announcement(bytes)?;
+    let (mut roster, enclosure) = epochs.read_announcement(bytes)?;
     let installed = Installed::of(&roster);
     if epochs.in_force.card.key_id == enclosure.key_id {
+        if arrival.source == Source::Visit {
+            note_in_force(folder, roster.epoch);
+        }
         return Ok(installed);
     }
-    let standing = epochs.admit(&roster, arrival.source)?;
+    let standing = epochs.admit(&roster, arrival.source, arrival.named)?;
     if let Some(held) = (epochs.waiting.iter()).find(|it| it.card.key_id == enclosure.key_id) {
         if standing > held.standing() {
             arrival
@@ -258,7 +263,7 @@ pub(crate) fn install_announcement(
     };
     let files = || identity::files(&card, &extras, &card.roster.keys_of(card.station, &keys));
     let mut files = erasing_stack(files)?;
-    let is_confirmed = standing == Standing::Confirmed;
+    let is_confirmed = standing == Standing::Committed;
     let marks = [
         arrival.mark,
         is_mended.then_some(MENDED),
@@ -287,6 +292,11 @@ impl Installed {
 }
 
 impl Epochs<'_> {
+    /// An epoch by hand that waits has another operator key than the one in force.
+    fn read_announcement(&self, bytes: &[u8]) -> Result<(Roster, Enclosure)> {
+        (self.last().read_announcement(bytes)).or_else(|_| self.in_force.read_announcement(bytes))
+    }
+
     pub(super) fn holds(&self, key_id: &str) -> bool {
         self.all().any(|it| it.card.key_id == key_id)
     }

@@ -22,11 +22,11 @@ mod provision;
 mod roster;
 mod shares;
 mod succession;
-mod timeliness;
 mod turn;
 pub(crate) mod unsaved;
 mod voters;
 
+pub use courier::note_in_force;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
@@ -44,5 +44,4 @@ pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, random_secret, trial_announcement};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::check_time_to_spread;
 pub use turn::{NewEpoch, Turn};

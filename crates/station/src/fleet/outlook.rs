@@ -16,7 +16,7 @@ use crate::Folder;
 #[derive(Default)]
 pub(crate) struct Outlook {
     pub pending: Option<Pending>,
-    /// Empty if that went by hand.
+    /// Empty if the station does not pass that on.
     pub announcement: Vec<u8>,
     /// None if the station has no keys for it.
     pub identity: Option<Identity>,
@@ -33,7 +33,7 @@ impl Outlook {
         let retry = |(path, bytes, standing): (PathBuf, Vec<u8>, _)| {
             let source = match standing {
                 Standing::Offered => Source::Offer,
-                Standing::Confirmed => Source::Beacon,
+                Standing::Committed => Source::Beacon,
             };
             let error = install_announcement(folder, &bytes, Arrival::by(source), catalog).err()?;
             if matches!(error.downcast_ref(), Some(Refusal::Superseded(_))) {
@@ -45,7 +45,7 @@ impl Outlook {
         let mut epochs = Epochs::lock(folder, catalog)?;
         // The folder's epoch in force is another if that has mended it, or if it is read-only.
         if epochs.in_force.fleet.epoch() > running.fleet.epoch() {
-            return Self::with_keys(running, epochs.in_force, Standing::Confirmed);
+            return Self::with_keys(running, epochs.in_force, Standing::Committed);
         }
         epochs
             .waiting
@@ -80,7 +80,7 @@ impl Outlook {
     fn with_keys(running: &Identity, next: Identity, standing: Standing) -> Result<Self> {
         Ok(Outlook {
             pending: Some(next.card.roster.pending(standing, true)),
-            announcement: next.announcement()?,
+            announcement: next.passed_on()?,
             shut_out: left_behind(running, &next),
             identity: Some(next),
         })

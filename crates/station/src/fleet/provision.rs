@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::announcement::OperatorKey;
+use super::courier::AWAITED;
 use super::fresh_ratchet;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
@@ -292,6 +293,9 @@ impl Draft {
         }
         identity::write(&folder.epoch(roster.epoch), &card, &files, &keys)?;
         create_private_file(&folder.path().join(OWNER), card.owner().as_bytes())?;
+        if self.shared.contains_key(ANNOUNCEMENT) {
+            create_private_file(&folder.epoch(roster.epoch).join(AWAITED), &[])?;
+        }
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };
             create_private_file(&folder.never_started(), mark.as_bytes())?;

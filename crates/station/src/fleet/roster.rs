@@ -32,7 +32,7 @@ pub struct Roster {
     pub(crate) lineage: Option<String>,
     /// The epoch, from 0. It is higher than its parent's. Only a rival may have the same.
     pub epoch: u32,
-    /// The first run that this epoch plays.
+    /// The first run that this epoch may play. One that goes over the air also waits for a run to commit it.
     pub first_run: Run,
     /// When the epoch was made, in ms since 1970, and always later than the one before it.
     #[serde(default)]
@@ -46,6 +46,9 @@ pub struct Roster {
     /// Whether it shuts out hardware that was stolen, and so goes before a rival.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_theft: bool,
+    /// Whether it gives the vote to those who are left, and takes force with no commit.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_forced: bool,
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,
@@ -133,6 +136,7 @@ impl Roster {
             ancestors: Ancestors::default(),
             rest: 0,
             is_theft: false,
+            is_forced: false,
             season: 0,
             shift_ns: 0,
             relays: with(Role::Relay).map(|(id, _)| id).collect(),

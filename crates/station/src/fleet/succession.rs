@@ -31,7 +31,7 @@ pub struct RosterChanges {
     pub have_all_followed: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
-    /// The fixed stations that are to vote, or all if it is empty.
+    /// The fixed stations that are to vote, or all if it is empty. With no old quorum, the vote is forced on them.
     pub voters: Option<Vec<StationId>>,
     /// Whether tallies and state start again.
     pub new_season: bool,
@@ -104,6 +104,7 @@ impl Roster {
         self.choose_voters(last, changes.voters.as_deref())?;
         self.note_new_names(last, changes, given);
         self.keep_period(last)?;
+        self.is_forced = changes.without_old_quorum && changes.voters.is_some();
         match changes.without_old_quorum {
             true => self.floor = self.link().electorate(),
             false => self.keep_voters(last, changes.committed)?,

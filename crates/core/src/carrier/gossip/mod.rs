@@ -16,7 +16,7 @@ use core::hash::{Hash, Hasher};
 
 use self::round::Round;
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
-use crate::carrier::{Carrier, Progress};
+use crate::carrier::{Carrier, Command, Progress};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot, WhyNot};
 use crate::{Decision, Fleet, Keys, Received, Run, RunReport, Slot, Stall, StationId};
@@ -27,6 +27,7 @@ pub(crate) struct Gossiper {
     id: StationId,
     snapshot: Arc<Snapshot>,
     catch_up: CatchUp,
+    command: Option<Command>,
     round: Option<Round>,
     last_report: Option<RunReport>,
 }
@@ -36,6 +37,7 @@ impl Gossiper {
         Gossiper {
             snapshot: Arc::default(),
             catch_up: CatchUp::new(&fleet),
+            command: None,
             round: None,
             last_report: None,
             fleet,
@@ -94,6 +96,9 @@ impl Carrier for Gossiper {
 
     fn advance(&mut self, slot: Slot) {
         if let Some(round) = &mut self.round {
+            round.command = self
+                .command
+                .and_then(|it| it.due_after(&self.fleet, round.run));
             round.advance(slot, &self.snapshot, &mut self.catch_up);
         }
     }
@@ -102,8 +107,15 @@ impl Carrier for Gossiper {
         self.round.as_ref().is_some_and(Round::takes_own_entry)
     }
 
-    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {
+    fn hold_command(&mut self, command: Option<Command>) {
+        self.command = command;
+    }
+
+    fn enter(&mut self, mut entry: Entry, bundle: Option<Bundle>) {
         if let Some(round) = &mut self.round {
+            let held = self.command.filter(|it| it.has_keys);
+            entry.holds_command =
+                held.is_some_and(|it| it.due_after(&self.fleet, round.run).is_some());
             round.enter(entry);
         }
         if let Some(bundle) = bundle {

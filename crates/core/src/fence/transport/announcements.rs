@@ -3,9 +3,10 @@
 use alloc::vec::Vec;
 
 use super::blob_buffer::BlobBuffer;
-use crate::Serial;
+use crate::carrier::Command;
 use crate::fence::frames::{Kind, Label};
 use crate::snapshot::hash;
+use crate::{Fleet, Run, Serial};
 
 #[derive(Clone, Default)]
 pub(super) struct Announcements {
@@ -13,6 +14,8 @@ pub(super) struct Announcements {
     pub outgoing: Vec<Announcement>,
     /// The others that the last run brought.
     pub arrived: Vec<Vec<u8>>,
+    /// What the first is.
+    pub command: Option<Command>,
 }
 
 #[derive(Clone)]
@@ -30,6 +33,14 @@ impl Announcements {
         self.outgoing = announcements.iter().map(labelled).collect();
     }
 
+    /// The tag and the serial of its command, if a proposal of `run` may name that.
+    pub fn due_after(&self, fleet: &Fleet, run: Run) -> Option<(u16, Serial)> {
+        Some((
+            tag_of(&self.outgoing.first()?.bytes),
+            self.command?.due_after(fleet, run)?,
+        ))
+    }
+
     pub fn end_run(&mut self, blob_buffer: &BlobBuffer) {
         let whole = blob_buffer
             .whole(Kind::Announcement)
@@ -39,7 +50,7 @@ impl Announcements {
     }
 }
 
-/// A serial begins with 20 bits of its epoch's number. The earlier is due sooner.
+/// A serial begins with 20 bits of its epoch's number. The lower goes first.
 pub(super) fn label_of(serial: Serial, announcement: &[u8]) -> Label {
     Kind::Announcement.label(!serial >> 44 << 20 | hash(&announcement) >> 44)
 }

@@ -46,9 +46,9 @@ impl Player {
         }
     }
 
-    pub fn tag_announcement(&mut self, tag: u16) {
+    pub fn tag_announcement(&mut self, tag: u16, lacks_keys: bool) {
         match self {
-            Player::Relay(it) => it.tag_announcement(tag),
+            Player::Relay(it) => it.tag_announcement(tag, lacks_keys),
             Player::Rover(it) => it.announcement = tag,
         }
     }

@@ -1,5 +1,6 @@
 //! A fixed station's part from run to run: what it has measured, and its copy of the snapshot.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -44,6 +45,8 @@ pub(super) struct RelayState {
     /// Whether it has heard that the run of that snapshot was decided.
     pub has_committed: bool,
     pub battery: u8,
+    /// The tag and the serial of the one that it would name.
+    pub command: Option<(u16, crate::Serial)>,
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
@@ -72,6 +75,7 @@ impl RelayState {
             has_committed: false,
             handed: None,
             battery: 0,
+            command: None,
             run: 0,
             bundles: Vec::new(),
             states: Vec::new(),
@@ -212,8 +216,28 @@ impl Drafter for RelayState {
             states: &Vec::from_iter(self.states.iter().map(Vec::as_slice)),
             relays_down: &down,
         };
+        // The entries speak of the root's announcement.
+        let command = self
+            .command
+            .filter(|it| it.0 == self.announcement)
+            .map(|it| it.1);
+        let holders = BTreeSet::from_iter(
+            entries
+                .iter()
+                .filter(|it| it.is_holder)
+                .map(|it| self.id_of(it.station)),
+        );
         let draft = |it: &Replica| {
-            let header = it.next_header(run, &fixed, &rows)?;
+            let (header, hold) = (it.next_header(run, &fixed, &rows)?, |id| {
+                holders.contains(&id)
+            });
+            let header = (self.fleet.link()).name_command(
+                header,
+                it.header().as_ref(),
+                &fixed,
+                command,
+                hold,
+            );
             Ok(it.draft(header, inputs, load.longest_proposal()))
         };
         let drafted = match (draft(&self.replica), &self.handed) {

@@ -82,7 +82,8 @@ impl Round {
     pub fn tag_announcement(&mut self, announcements: &Announcements) {
         if self.block.index <= self.timetable.last(Stage::RollCall) {
             let first = announcements.outgoing.first();
-            (self.player).tag_announcement(first.map_or(0, |it| tag_of(&it.bytes)));
+            let lacks_keys = announcements.command.is_some_and(|it| !it.has_keys);
+            (self.player).tag_announcement(first.map_or(0, |it| tag_of(&it.bytes)), lacks_keys);
             self.announcement = first.map(|it| it.label);
         }
     }
@@ -101,7 +102,9 @@ impl Round {
             relay_state.offer(relay);
         }
         let (roots, blob_buffer) = (self.roots_announcement(), self.player.blob_buffer_mut());
-        (announcements.outgoing.iter()).for_each(|it| blob_buffer.offer(it.label, &it.bytes));
+        if announcements.command.is_none_or(|it| it.is_handed_in) {
+            (announcements.outgoing.iter()).for_each(|it| blob_buffer.offer(it.label, &it.bytes));
+        }
         // A restart or a new epoch clears what was delivered, and all would then press to hand it in.
         roots.inspect(|&label| blob_buffer.note_delivered(label));
     }

@@ -182,6 +182,13 @@ impl Carrier for Fenced {
         } else if block.index > self.timetable.last(Stage::Spread) {
             round.read_text(self.member.as_ref(), self.relay_state.as_mut());
         }
+        if let Some(it) = self
+            .relay_state
+            .as_mut()
+            .filter(|_| block.stage == Stage::Offers)
+        {
+            it.command = self.announcements.due_after(&self.fleet, round.report.run);
+        }
         let seed = mix(self.salt ^ round.report.run, self.id.into());
         round.begin(block, self.member.as_mut(), self.relay_state.as_mut(), seed);
     }
@@ -329,6 +336,11 @@ impl Carrier for Fenced {
 
     fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
         self.announcements.announce(announcements);
+        (self.round.iter_mut()).for_each(|it| it.tag_announcement(&self.announcements));
+    }
+
+    fn hold_command(&mut self, command: Option<crate::carrier::Command>) {
+        self.announcements.command = command;
         (self.round.iter_mut()).for_each(|it| it.tag_announcement(&self.announcements));
     }
 

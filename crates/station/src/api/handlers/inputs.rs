@@ -71,6 +71,7 @@ impl Handlers {
     }
 
     async fn offer(&self, ticket: u64, input: Screened) -> Answer {
+        self.check_is_in_force()?;
         if !input.is_repeat() {
             self.confirm_run_if_due().await?;
         }
@@ -88,6 +89,19 @@ impl Handlers {
         let response = self.saved(ticket).await?;
         self.check_both_logs(Refusal::NotSaved)?;
         Ok(response)
+    }
+
+    /// Fails while the station's epoch may never take force, since no run would then count what it took.
+    pub(super) fn check_is_in_force(&self) -> Result<(), Failure> {
+        let state = self.shared.lock();
+        match (
+            state.silence().filter(|_| state.changes.awaits_epoch()),
+            &state.shut_out,
+        ) {
+            (Some(_), Some(shut_out)) => Err(Cause::ShutOut.because(shut_out)),
+            (Some(silence), None) => Err(Cause::NoTimeLock.because(silence)),
+            (None, _) => Ok(()),
+        }
     }
 
     /// Fails while the log has one copy, since a lost store would then lose what is confirmed.

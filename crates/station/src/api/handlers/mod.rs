@@ -264,7 +264,10 @@ impl Handlers {
 
     /// Returns whether the status may have changed.
     fn take_notification(&self, notification: Notification) -> bool {
-        if let Notification::Event(event) = &notification {
+        let is_a_run = |run| !self.shared.lock().node.numbering().rests_in(run);
+        if let Notification::Event(event) = &notification
+            && !matches!(event, Event::Outcome(it) if !is_a_run(it.run))
+        {
             self.journal.borrow_mut().count(event);
             Journal::log_event(event);
         }

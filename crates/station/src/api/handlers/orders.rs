@@ -14,6 +14,7 @@ use crate::daemon::State;
 impl Handlers {
     pub(super) async fn order(&self, order: NewOrder) -> Answer {
         self.check_store()?;
+        self.check_is_in_force()?;
         let (has_key, is_withdrawn) = (order.key.is_some(), order.withdrawn);
         let order = orders::order(order);
         let id = order.id;

@@ -62,7 +62,8 @@ impl Handlers {
                 .last_run
                 .map(|last| state.node.numbering().back(last + 1, RunCount(1)))
                 .ok_or_else(|| Cause::NoRunYet.because("the station has seen no run end yet")),
-            WhichRun::Next if is_current => Ok(state.last_run.map_or(0, |run| run + 1)),
+            WhichRun::Next if is_current => Ok((state.last_run.map_or(0, |run| run + 1))
+                .next_multiple_of(state.identity.fleet.rest())),
             WhichRun::Next => Err(Refusal::NoTimeLock.into()),
         }
     }

@@ -137,7 +137,9 @@ impl Round {
             relays_down: &[],
         };
         let proposal = Proposal::draft(&self.fleet, self.run, papers);
-        proposal.ok().map(|proposal| self.named(proposal))
+        proposal
+            .ok()
+            .map(|it| self.named(it.naming(&self.fleet, papers, self.command)))
     }
 
     fn fetched(&self, entries: &[(StationId, Entry)], catch_up: &CatchUp) -> Option<Draft> {

@@ -25,6 +25,8 @@ pub(crate) struct Round {
     layout: Layout,
     id: StationId,
     pub run: Run,
+    /// The one that its drafts name, if a quorum holds any.
+    pub command: Option<crate::Serial>,
     seal: Seal,
     /// The start of the block being played.
     slot: Option<Slot>,
@@ -77,6 +79,7 @@ impl Round {
             layout: Layout::new(stations, fleet.fields()),
             id,
             run: keys.run(),
+            command: None,
             slot: None,
             table: Table::new(&fleet, keys.run(), seal.digest_key.clone()),
             seal,

@@ -67,6 +67,8 @@ pub struct Relay {
     block: Block,
     /// The tag of its announcement, or 0 for none.
     announcement: u16,
+    /// Whether it could not vote for that.
+    lacks_keys: bool,
     scheduler: RelayScheduler,
     roll: Roll,
     hearsay: Hearsay,
@@ -128,6 +130,7 @@ impl Relay {
             _fixed: Fixed::station(),
             block: context.timetable.blocks()[0],
             announcement: 0,
+            lacks_keys: false,
             scheduler: RelayScheduler::new(
                 context.layout.clone(),
                 (station, salt),
@@ -196,8 +199,10 @@ impl Relay {
             VoterEntries => {
                 if let Some(entry) = self.entry.filter(|_| self.naming.outcome().is_some()) {
                     assert!(!context.is_barred, "it may have entered under another list");
-                    self.entries
-                        .sign(context, entry << 1 | u64::from(self.is_holder()));
+                    self.entries.sign(
+                        context,
+                        entry << 1 | u64::from(self.is_holder() && !self.lacks_keys),
+                    );
                 }
             }
             Gather if is_again => self.gathering.recall(route),
@@ -440,8 +445,8 @@ impl Relay {
         is_news
     }
 
-    pub(super) fn tag_announcement(&mut self, tag: u16) {
-        self.announcement = tag;
+    pub(super) fn tag_announcement(&mut self, tag: u16, lacks_keys: bool) {
+        (self.announcement, self.lacks_keys) = (tag, lacks_keys);
     }
 
     /// Has it take a name from any frame, as a thief would.

@@ -1,0 +1,52 @@
+//! Which change of the fleet a proposal names. That takes force once the proposal has committed.
+//!
+//! Two commands of one epoch never both commit. A quorum has saved the first, so every later proposal of that
+//! epoch builds on one that names it, and has an entrant that keeps the name from being dropped.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Disk, Entrant, Epoch, Header};
+use crate::{Run, StationId};
+
+/// A command, as a header names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Named {
+    /// The [serial](crate::Serial) of the epoch that is to follow.
+    pub serial: u64,
+    /// The run of the first proposal to name it, of those that this one builds on.
+    pub since: Run,
+}
+
+impl Epoch {
+    /// Settles what a `header` names that was [drafted](Self::draft) on `base`. The `voters` have entered, and
+    /// those that `hold` the `offered` command could vote for it.
+    #[must_use]
+    pub fn name_command(
+        &self,
+        mut header: Header,
+        base: Option<&Header>,
+        voters: &[Entrant],
+        offered: Option<u64>,
+        hold: impl Fn(StationId) -> bool,
+    ) -> Header {
+        let sound = voters.iter().filter(|it| it.disk == Disk::Sound);
+        let is_quorum = |counts: &dyn Fn(&Entrant) -> bool| {
+            header.is_quorum(self, sound.clone().filter(|it| counts(it)).map(|it| it.id))
+        };
+        // If it cannot have committed, no run need wait for it. Its last holder may be gone.
+        let may_have_committed =
+            |named: &Named| !is_quorum(&|it| it.snapshot.is_none_or(|it| it.run < named.since));
+        // Posts may hear a change begin, so none rides on a proposal that needs a rover's word.
+        let is_voters_own = base.is_none_or(|base| {
+            base.voters.is_fixed == header.voters.is_fixed
+                && voters
+                    .iter()
+                    .any(|it| it.snapshot == Some(self.version(base)))
+        });
+        let new = offered.filter(|_| is_voters_own && is_quorum(&|it| hold(it.id)));
+        let since = header.run;
+        header.command = (header.command.filter(may_have_committed))
+            .or(new.map(|serial| Named { serial, since }));
+        header
+    }
+}

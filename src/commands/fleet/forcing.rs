@@ -1,0 +1,45 @@
+//! `fleet force`: gives the vote to the fixed stations that are left, when no quorum is.
+
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::{StationId, quorum_of};
+
+use super::via::Via;
+
+/// The fixed stations that get the vote, and what the operator must know of that.
+pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
+    ensure!(
+        via.parent.roster.fence.is_some(),
+        "this fleet's rovers vote. If a quorum of them is gone for good, retire them by hand with `provision --after --without-old-quorum`"
+    );
+    ensure!(
+        !via.has_committed(),
+        "that station's last run committed, so a quorum is left: `fleet replace` or `fleet retire` what is destroyed"
+    );
+    let (heard, unheard) = via.fixed_stations().context(
+        "that station heard no fence in its last run: give --via one among the relays that are left",
+    )?;
+    ensure!(
+        !unheard.is_empty(),
+        "that station heard every fixed station, so forcing would change nothing: `quiet-mesh status` says why its runs abort"
+    );
+    let since = match via.status.last_commit {
+        Some(it) => format!("That station last saw run {} commit.", it.run),
+        None => "That station has seen no run commit since it started.".into(),
+    };
+    let lines = vec![
+        format!(
+            "The vote goes to the {} fixed stations that it heard, and a quorum is {} of them: {heard:?}.",
+            heard.len(),
+            quorum_of(heard.len())
+        ),
+        format!(
+            "These {} must be destroyed, or stay off: {unheard:?}. If they are only out of reach, they go on committing, and runs get two results.",
+            unheard.len()
+        ),
+        format!(
+            "{since} Any run that only the others have saved is undone, with its inputs, state and orders. So is a change that they have committed, and a station that has begun one needs a new folder."
+        ),
+        "Before one of them is switched on again, give it this epoch with `rekey --catch-up`, or `fleet replace` it. `fleet voters --all` then gives the vote back.".into(),
+    ];
+    Ok((heard, lines))
+}
