@@ -68,6 +68,10 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |
 | `an_order_is_delivered_only_once_its_addressee_holds_it` | `delivered` may name the run that the addressee learned, where it had to name the repeat | A learned result is a receipt now. The test reads the order from the addressee's own store, in the run that is named |
 | `replays::a_roll_call_is_planned_…`, `nor_does_one_that_catches_up_…` | The epoch is given as by `--catch-up` | An offered epoch now waits for a run to confirm it, and a script plays none. The plans and pledges are checked as before |
+| Progress and `follows` on a fence, in `check`, the player, the search and both judges of `faults/` | [The fixed stations are the voters](judging-a-fence-that-votes.md) | Stricter for rovers: one is owed its run, and their disks excuse nothing else. **A side with most rovers and few relays is no longer owed,** and a relay's lost disk can excuse its vote, and the members of one run |
+| The search's faults on a fence, `faults draw`, and a season's hazards | They also take relays' disks, strike the whole fence, and play shifts and nights. Cuts are sized by relays | Every earlier kind stays. Seeds on a fence draw other histories, and those with no fence the same |
+| `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
+| A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if it was sent before that was back | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |
 
 ## The second reading
 
