@@ -91,18 +91,22 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
     let reached = [
         "roots killed in mid-run",
         "whole fence down",
+        "relays' disks lost",
+        "pledges cut short",
+        "lists of who was heard",
         "runs that were followed though nobody committed them",
         "orders delivered",
         "changes of roster",
     ];
-    passes("--cells", 0..300, &reached[..3]);
+    passes("--cells", 0..300, &reached[..6]);
     passes("--cells --orders --epochs", 0..60, &reached);
 }
 
 #[test]
 fn the_others_make_progress_while_some_stay_deaf_mute_or_dead() {
     let reached = ["stations with a lasting fault"];
-    passes("--lasting --orders --runs 4 --cells", 0..90, &reached);
+    let on_a_fence = [reached[0], "owed runs with most rovers off"];
+    passes("--lasting --orders --runs 4 --cells", 0..90, &on_a_fence);
     passes("--lasting --orders --runs 4", 0..30, &reached);
     let changing = "--lasting --orders --runs 6 --cells --epochs";
     passes(changing, 0..30, &["roots killed in mid-run"]);
@@ -192,9 +196,12 @@ fn known_issue_rovers_are_members_after_storms_of_restarts() {
 
 #[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
-    let sweep = Sweep::of::<TornStore>(trial("--stations 4 --own-entries"), 0..30, || ());
-    assert_eq!(sweep.failed, 0, "{sweep}");
-    assert!(sweep.coverage.contains_key("power cuts in a torn write"));
+    for (options, seeds) in [("", 0..30), ("--cells", 0..10)] {
+        let trial = trial(&format!("--stations 4 --own-entries {options}"));
+        let sweep = Sweep::of::<TornStore>(trial, seeds, || ());
+        assert_eq!(sweep.failed, 0, "{sweep}");
+        assert!(sweep.coverage.contains_key("power cuts in a torn write"));
+    }
 }
 
 #[test]

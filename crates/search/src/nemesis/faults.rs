@@ -97,6 +97,9 @@ impl<D: Drive> Nemesis<'_, D> {
             _ if self.rng.random() => Action::CrashAfterWrite(station),
             _ => Action::Crash(station),
         });
+        if self.world.relays().contains(&station) && self.rng.random() {
+            self.world.act(Action::CutPower(station));
+        }
         self.at(end, Action::Start(station));
     }
 

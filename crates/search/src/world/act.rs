@@ -81,12 +81,16 @@ impl<D: Drive> World<D> {
                 host.writing.take().map(|(write, _)| host.store.put(&write));
                 self.crash(station);
             }
+            Action::CutPower(station) if self.sim.power(station) == Power::Down => {
+                self.witness.count("pledges cut short", true);
+                self.sim.cut_power(station);
+            }
             Action::Start(station) => self.start(station),
             Action::Pause(station) if self.sim.power(station) == Power::Up => {
                 self.ail(station, RecordedFault::Pause, "pauses");
                 self.sim.pause(station);
             }
-            Action::Pause(_) => {}
+            Action::Pause(_) | Action::CutPower(_) => {}
             Action::Backup(station) => {
                 let host = &self.sim[station];
                 let backup = (host.store.image(self.rng.random()), host.keys.clone());

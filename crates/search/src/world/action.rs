@@ -23,10 +23,12 @@ pub enum Action {
     Flood(StationId),
     /// Every client asks after its inputs.
     AskFates,
-    /// Cuts the power. A write in flight is lost.
+    /// Kills a station. A write in flight is lost.
     Crash(StationId),
-    /// Cuts the power just after a write in flight has landed.
+    /// Kills it just after a write in flight has landed.
     CrashAfterWrite(StationId),
+    /// Silences a dead station's radio, whatever it has pledged.
+    CutPower(StationId),
     /// Starts a station that is down, or wakes one that is paused.
     Start(StationId),
     /// Stops a station, which keeps its memory.

@@ -14,7 +14,7 @@ const MOST_AILING: usize = 6;
 
 impl<D: Drive> World<D> {
     /// Makes a few stations of a healed fleet deaf, mute or dead, and plays so many `runs` that every
-    /// other rover is owed. On a fence, all rovers but a few may be off too. Returns the last.
+    /// other rover is owed. On a fence, each run may also have its own shift of rovers. Returns the last.
     pub fn play_with_lasting_faults(&mut self, runs: usize, rng: &mut impl Rng) -> Run {
         let (mut ailing, mut kinds) = (Vec::new(), [(); 3].map(|()| Vec::new()));
         for _ in 0..rng.random_range(1..=MOST_AILING) {
@@ -28,20 +28,24 @@ impl<D: Drive> World<D> {
                 kinds[rng.random_range(0..3)].push(station);
             }
         }
-        if self.does_fence_vote() && rng.random() {
-            let on = Vec::from_iter(self.rovers.choose_multiple(rng, 2).copied());
-            let on = [&on[..rng.random_range(1..=on.len())], &ailing, &self.relays].concat();
-            let off = without(&self.rovers, &on);
-            self.witness.count("lasting nights", !off.is_empty());
-            ailing.extend(&off);
-            kinds[2].extend(off);
-        }
         (self.witness).count("stations with a lasting fault", ailing.len() as u64);
         let [deaf, mute, dead] = kinds;
         self.ether.replays = false;
         self.act_all([Action::Deafen(deaf), Action::Mute(mute)]);
         self.act_all(dead.into_iter().map(Action::Crash));
-        let play = |_| self.play_owed_run(&ailing).0;
+        let free = without(&self.rovers, &[&ailing[..], &self.relays].concat());
+        let has_shifts = self.does_fence_vote() && rng.random();
+        let play = |_| {
+            let on = [0, 1, free.len() / 2, free.len()][rng.random_range(0..4)];
+            let count = (free.len().saturating_sub(on)) * usize::from(has_shifts);
+            let off = Vec::from_iter(free.choose_multiple(rng, count).copied());
+            self.witness
+                .count("owed runs with most rovers off", 2 * count > free.len());
+            self.act_all(off.iter().copied().map(Action::Crash));
+            let run = self.play_owed_run(&[&ailing[..], &off].concat()).0;
+            self.act_all(off.into_iter().map(Action::Start));
+            run
+        };
         (0..runs).map(play).max().expect("it plays a run")
     }
 
