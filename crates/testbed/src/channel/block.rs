@@ -145,6 +145,11 @@ impl Block {
         &mut self.frames[delivery * self.layout.frame_len..][..self.layout.frame_len]
     }
 
+    /// The most frames that one station sends and hears.
+    pub fn most_steps(&self) -> u64 {
+        (self.starts.windows(2)).fold(0, |most, it| most.max((it[1] - it[0]) as u64))
+    }
+
     pub fn is_finished(&self) -> bool {
         self.missing == 0 && self.unfinished == 0
     }

@@ -25,6 +25,7 @@ mod senders;
 mod server;
 mod steering;
 mod territory;
+mod trace;
 
 pub use config::Config;
 pub(crate) use process::{raise_descriptor_limit, thread_states};

@@ -75,6 +75,7 @@ impl Conductor {
             // A station that keeps restarting must not keep the fleet waiting.
             self.last_newcomer = self.endpoints.now;
         }
+        (self.trace).note("attach", || [id.into(), pid.unwrap_or(0) as u64]);
         self.take_claim(id, hello.place);
         self.endpoints[id].is_strict = self.is_strict(&hello.fleet.timing, pid.is_some());
         let endpoint = &mut self.endpoints[id];
@@ -282,7 +283,15 @@ impl Conductor {
             | (FromStation::Frame(_), Some(Owed::Frame(None))) => {}
             _ => return Err(WireError::Invalid("an answer that was not asked for")),
         }
-        self.endpoints[id].owed.pop_front();
+        if let Some((owed, asked)) = self.endpoints[id].owed.pop_front() {
+            let event = match owed {
+                Owed::Plan(_) => "plan",
+                Owed::Frame(_) => "frame",
+                Owed::Done => "done",
+            };
+            let waited_us = || asked.map_or(0, |it| it.elapsed().as_micros() as u64);
+            self.trace.note(event, || [id.into(), waited_us()]);
+        }
         self.last_answer = self.endpoints.now;
         Ok(())
     }

@@ -23,6 +23,9 @@ impl Conductor {
     pub fn set_hold(&mut self, hold: Option<Time>) {
         self.guess.take_if(|_| hold.is_some());
         (self.heartbeat, self.put_off) = (false, self.put_off.filter(|_| !self.is_held()));
+        if self.is_held() && hold != self.hold {
+            self.trace.note("free", Default::default);
+        }
         self.hold = hold;
     }
 
@@ -77,6 +80,7 @@ impl Conductor {
                 }
                 self.time_strays(calendar);
                 self.announce();
+                (self.trace).note("hold", || [idle.into(), standing.into()]);
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let is_unconfirmed =

@@ -32,6 +32,7 @@ use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
 use crate::channel::refusals::Refusals;
 use crate::channel::territory::Territory;
+use crate::channel::trace::Trace;
 use bearings::PEERS_ANSWER;
 use borders::{Offered, Pledges};
 use plans::Awaited;
@@ -120,6 +121,7 @@ pub(crate) struct Conductor {
     last_ping: Instant,
     /// How far the round has got in which every station is sent what waits for it, from 0 to 1.
     trickled: f64,
+    trace: Trace,
 }
 
 impl Conductor {
@@ -185,6 +187,7 @@ impl Conductor {
             last_audit: now,
             last_ping: now,
             trickled: 0.0,
+            trace: Trace::from_env(),
         }
     }
 
@@ -236,6 +239,7 @@ impl Conductor {
         let next_frame = self.flow.release(self.pace.air(), calendar);
         self.flow.advance(&mut self.endpoints);
         while let Some(block) = self.flow.pop_finished() {
+            (self.trace).note("end", || [block.layout.index, block.most_steps()]);
             self.recorder.record(&block, &calendar.0)?;
             self.resolver.discard(block);
         }
