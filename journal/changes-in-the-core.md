@@ -88,8 +88,7 @@ blocks such a timetable, and parked rovers count toward the four fifths. None of
 ## What is left
 
 - **Two rivals can still both begin.** `search --changes` found that in 4 of 1,000 seeds on a fence, and in 15 of 400 with none. The fence's figure, like those above, is from before the last rule for confirming, which has had only 24 seeds. None has had the 20,000 that were wanted. No other check failed, but for one seed in which the search itself took a fleet for settled too soon. Those that chose the loser need new folders. A commit closes it.
-- **The stand-in plays one timetable.** The other side only overhears. So it shows a heal, but not the runs of the side that waits, nor that side's search.
-  The search does play several timetables in one period.
+- **The stand-in played one timetable.** It now [plays both](timetables-that-take-turns.md), except on shards.
 - **A side that has to follow does so one hop a run,** after up to six runs to its next search. By arithmetic that passes two hours beyond about 9 km. Delivering the epoch in the old run first would take three runs at any length, but needs a mark that it has begun.
 - **A folder of a change that loses** is void. Its hardware begins that epoch alone, and acknowledges inputs that no run will count, until it hears the winner's beacon. If the winner has the same number it never stops.
 - **A station that has missed an epoch, and holds a later one by hand,** takes no announcement under the old key. It is out until that one begins.

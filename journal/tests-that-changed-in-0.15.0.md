@@ -4,6 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| `the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again` | Its station is of an epoch by hand, not of another shift | Another shift is now played, not refused. The wait and its times are the same |
 | `a_fleet_takes_a_flawed_fence_only_on_request_…`, `one_flaw_that_a_fleet_has_lets_no_other_in` | `--bears 0.05` is no flaw now. The second uses the plain rule as its other flaw | `a_fence_that_lacks_guards_is_refused_until_plan_has_mended_it` refuses the fences that do leak |
 | `stated_shadowing_gets_a_thicker_fence_…` | Its thin epoch keeps the fleet's rows. It had too few, which is now the first error | The same refusal is asserted |
 | `only_what_is_needed_is_listed_…` | It asserted that only listeners get a low antenna, which was the bug | It asserts the count of each part, for three kits |

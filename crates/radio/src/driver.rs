@@ -45,6 +45,10 @@ struct Session {
     /// Whether it has just been told a deadline. Its station gets a turn before that is confirmed.
     may_retune: bool,
     has_time: bool,
+    /// Whether the last time that it was told is no run's.
+    is_between_runs: bool,
+    /// Whether its receiver is on until the next run, once the station has been asked.
+    searches: Option<bool>,
     /// What the channel was last told of that.
     is_shut_out: bool,
 }
@@ -98,6 +102,8 @@ impl Driver for (Address, Option<Spot>) {
                 overheard: Overheard::default(),
                 may_retune: false,
                 has_time: false,
+                is_between_runs: true,
+                searches: None,
                 is_shut_out: false,
             },
         }))
@@ -267,6 +273,8 @@ impl Session {
                         self.pass_on(slot, host);
                         self.may_retune = slot >= self.hello.fleet.timing.slots_per_run;
                     }
+                    self.is_between_runs = self.may_retune || now == Time::BeforeFirstRun;
+                    self.searches = None;
                     host.advance(now);
                     if replace(&mut self.is_shut_out, host.is_shut_out()) != self.is_shut_out {
                         wire::encode(&FromStation::ShutOut(self.is_shut_out), output);
@@ -310,6 +318,11 @@ impl Session {
                     self.confirm(output);
                 }
                 ToStation::Ping => self.confirm(output),
+                ToStation::Heard(_, frame) if self.is_between_runs => {
+                    if *self.searches.get_or_insert_with(|| host.searches()) {
+                        host.overhear(frame);
+                    }
+                }
                 ToStation::Heard(slot, frame) if self.listens(slot) => {
                     self.heard.push_back((slot, frame.into()));
                 }

@@ -19,6 +19,8 @@ pub(crate) enum Admission {
     Later,
     /// Once the channel is sure of the time.
     WhenTimed,
+    /// Once the main timetable is in play again.
+    AfterTurn,
 }
 
 /// What a channel plays, and how far it has got.
@@ -166,12 +168,12 @@ fn known_to_most(endpoints: &Endpoints, is_deserted: bool) -> Time {
 }
 
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
-/// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Within one line of
-/// announced epochs four fifths of the relays decide, as they do when a fence changes over. Otherwise rovers do, if
+/// nor the retired rovers of an earlier epoch can keep a fleet off the channel. The two cannot take turns. Within
+/// one line of announced epochs the relays decide, since rovers follow them. Otherwise rovers do, if
 /// there are two, since an epoch by hand can leave all of a fence behind, but keeps a quorum of them.
 fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
     let wants = |endpoint: &'a Endpoint| match &endpoint.wish {
-        _ if endpoint.is_manned() => playing.fleet,
+        _ if endpoint.has_runs() => playing.fleet,
         Some((fleet, at)) if endpoint.tries.stand_by(*at) => Some(fleet),
         _ => playing
             .fleet
@@ -192,14 +194,7 @@ fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a E
             (Some(rovers).filter(|&it| it > 1), all().count()),
         )
     };
-    let ((rivals_relays, rivals), (own_relays, own)) =
-        (support(Some(rival)), support(playing.fleet));
-    match rivals_relays.max(own_relays) >= 4 * rivals_relays.min(own_relays)
-        && rivals_relays != own_relays
-    {
-        true => rivals_relays > own_relays,
-        false => rivals > own,
-    }
+    support(Some(rival)) > support(playing.fleet)
 }
 
 /// Whether the channel's arithmetic and memory hold for this timing.

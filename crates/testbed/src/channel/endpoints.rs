@@ -66,8 +66,10 @@ pub(crate) struct Endpoint {
     pub is_retired: bool,
     /// Whether the scenario has a rover under it.
     pub is_rover: bool,
-    /// The calendar of a station that is of another epoch, and only overhears the beacon.
+    /// The calendar of a station whose epoch cannot be played, and which only overhears the beacon.
     pub astray: Option<Calendar>,
+    /// The timetable of a station that overhears until its turn.
+    pub aside: Option<PublicFleet>,
     /// Whether its station is shut out of the coming runs, and so gives the endpoint up to any other.
     pub is_shut_out: bool,
     pub hardware: Hardware,
@@ -119,9 +121,13 @@ impl Endpoint {
         (self.presence == Presence::Absent || self.is_astray()) && !self.is_retired
     }
 
-    /// Whether it plays the channel's epoch.
-    pub fn is_manned(&self) -> bool {
+    pub fn has_runs(&self) -> bool {
         self.is_on_air() && !self.is_astray()
+    }
+
+    /// Whether it plays the timetable in play.
+    pub fn is_manned(&self) -> bool {
+        self.has_runs() && self.aside.is_none()
     }
 
     pub fn is_on_air(&self) -> bool {
@@ -248,7 +254,7 @@ impl Endpoints {
 
     /// Sends a time, unless the station has had it or a later one.
     pub fn tell(&mut self, id: StationId, time: Time) {
-        if !self[id].is_astray() {
+        if !self[id].is_astray() && self[id].aside.is_none() {
             self.tell_own(id, time);
         }
     }

@@ -308,7 +308,8 @@ fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<It
 fn enter(id: StationId, block: &Block, endpoints: &mut Endpoints) {
     endpoints.tell(id, block.start());
     let (run, kind) = (block.run, block.layout.kind);
-    if endpoints[id].planning == Planning::Cued && kind.is_for_rovers() {
+    if endpoints[id].planning == Planning::Cued && endpoints[id].is_manned() && kind.is_for_rovers()
+    {
         let block = block.layout.index;
         endpoints.send(id, &ToStation::Overhear { run, block });
     }

@@ -17,6 +17,8 @@ pub(crate) struct Recorder {
     /// Whether each post is this shard's.
     is_own: Vec<bool>,
     tap: Option<Tap>,
+    /// The shift of the timetable that it records, unless that is the main one.
+    beside: Option<i64>,
     pub heard: PostsHeard,
 }
 
@@ -32,6 +34,7 @@ impl Recorder {
                 .map(|&it| it == territory.own)
                 .collect(),
             tap: None,
+            beside: None,
             heard: PostsHeard {
                 frames: vec![0; config.post_ids.len()],
                 ..PostsHeard::default()
@@ -44,13 +47,19 @@ impl Recorder {
     }
 
     /// Records a finished block, and writes it out so that killing the channel cannot lose it.
-    pub fn record(&mut self, block: &Block, timing: &Timing) -> io::Result<()> {
+    pub fn record(
+        &mut self,
+        block: &Block,
+        timing: &Timing,
+        beside: Option<i64>,
+    ) -> io::Result<()> {
         let tap = match &mut self.tap {
-            Some(tap) if self.heard.run == block.run => tap,
+            Some(tap) if (self.heard.run, self.beside) == (block.run, beside) => tap,
             stale => {
-                self.heard.run = block.run;
+                (self.heard.run, self.beside) = (block.run, beside);
                 self.heard.frames.fill(0);
-                let (dir, posts) = (&self.dir, &self.post_ids);
+                let folder = beside.map_or(String::new(), |ns| format!("shift-{ns}"));
+                let (dir, posts) = (&self.dir.join(folder), &self.post_ids);
                 stale.insert(Tap::open(dir, self.options, timing, posts, block.run)?)
             }
         };

@@ -36,6 +36,8 @@ pub(crate) struct Stage {
     pub folder: Folder,
     pub territory: Territory,
     pub has_tap: bool,
+    /// Whether the timetable in play moves the folder's mark.
+    pub sets_marks: bool,
     /// Room to unpack plans in.
     pub plans: Vec<Plan>,
 }
@@ -106,7 +108,7 @@ impl Stage {
         reaches: Vec<Shards>,
     ) -> Result<Resolved> {
         let ((run, layout), start) = (calendar.locate(serial), calendar.start(serial));
-        if self.folder.mark() <= start {
+        if self.sets_marks && self.folder.mark() <= start {
             let blocks = calendar.0.blocks_per_run().div_ceil(MARKS_PER_RUN);
             (self.folder).set_mark(calendar.after_pledge(calendar.later(start, blocks)))?;
         }

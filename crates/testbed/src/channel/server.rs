@@ -207,6 +207,7 @@ impl Channel {
         let is_due = |newcomer: &Newcomer| match &newcomer.waits {
             None => false,
             Some((Admission::WhenTimed, _)) => is_timed,
+            Some((Admission::AfterTurn, _)) => !self.conductor.is_in_turn(),
             Some((_, behind)) => {
                 *behind != self.conductor.fleet || newcomer.since.elapsed() >= CHANGEOVER
             }

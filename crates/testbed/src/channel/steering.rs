@@ -94,7 +94,7 @@ fn carry_out(
             timeout_ms,
         } => {
             let mut endpoints = stations.iter().map(|&id| &conductor.endpoints[id]);
-            let met = endpoints.all(|endpoint| endpoint.is_manned() && endpoint.unconfirmed == 0);
+            let met = endpoints.all(|endpoint| endpoint.has_runs() && endpoint.unconfirmed == 0);
             return wait(met, *timeout_ms);
         }
         Request::HoldAt(time) => conductor.set_hold(Some(*time)),
@@ -143,14 +143,15 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
     let those = |test: fn(&Endpoint) -> bool| {
         Vec::from_iter(endpoints.ids().filter(|&id| test(&endpoints[id])))
     };
-    let since_epoch = conductor.time_set.duration_since(SystemTime::UNIX_EPOCH);
+    let (fleet, time, time_set) = conductor.shown();
+    let since_epoch = time_set.duration_since(SystemTime::UNIX_EPOCH);
     ChannelStatus {
         clock: conductor.clock,
-        time: conductor.time,
+        time,
         time_unix_us: since_epoch.unwrap_or_default().as_micros() as u64,
         hold: conductor.hold,
         held: conductor.is_held(),
-        timing: conductor.fleet.clone().map(|fleet| fleet.timing),
+        timing: fleet.map(|it| it.timing.clone()),
         tcp,
         attached: those(|endpoint| endpoint.presence != Presence::Absent && !endpoint.is_astray())
             .len(),

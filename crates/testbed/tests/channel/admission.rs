@@ -278,8 +278,7 @@ fn the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again() {
     let mut channel = Running::start(&config);
     let _others = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
     channel.await_stations(&everyone()[1..]);
-    let mut later_epoch = toy_fleet();
-    later_epoch.shift_ns += 1;
+    let later_epoch = epoch(2);
     let ask = || {
         let mut stream = UnixStream::connect(config.dir.join(Address::SOCKET)).unwrap();
         (stream.write_all(&hello_for(later_epoch.clone(), 0, 1, false))).unwrap();

@@ -8,3 +8,4 @@ mod playing;
 mod shards;
 mod timekeeping;
 mod toy;
+mod turns;

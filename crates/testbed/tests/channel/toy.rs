@@ -25,6 +25,8 @@ pub struct Toy {
     pub last_heard: Slot,
     /// Each with whether it is a reply: built after hearing a frame, with no silence between.
     pub spoken: Vec<(Time, Slot, bool)>,
+    pub searches: bool,
+    pub overheard: usize,
     has_news: bool,
     relays_heard: u64,
     /// When it was asked, and a slot in which it then undertook to speak.
@@ -41,6 +43,8 @@ impl Toy {
             heard: 0,
             last_heard: 0,
             spoken: Vec::new(),
+            searches: false,
+            overheard: 0,
             has_news: false,
             relays_heard: 0,
             pledged: Vec::new(),
@@ -324,6 +328,14 @@ impl Host for &Shared {
         let (from, delay) = *self.delay.lock().unwrap();
         thread::sleep(delay * u32::from(slot >= from));
         self.toy.lock().unwrap().frame(slot)
+    }
+
+    fn searches(&mut self) -> bool {
+        self.toy.lock().unwrap().searches
+    }
+
+    fn overhear(&mut self, _: &[u8]) {
+        self.toy.lock().unwrap().overheard += 1;
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {

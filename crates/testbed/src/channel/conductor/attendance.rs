@@ -32,14 +32,23 @@ impl Conductor {
         if self.endpoints[hello.station].is_astray() {
             self.detach(hello.station);
         }
-        self.skip_decided_runs(hello)?;
+        let aside = self.time_aside(hello);
+        let is_in_step = self.fleet.as_ref() == Some(&hello.fleet)
+            && hello.latest <= self.time
+            && hello.decided <= self.time.run();
+        if aside.is_none() {
+            if self.turn.is_some() && !is_in_step {
+                return Ok(Ok(Admission::AfterTurn));
+            }
+            self.skip_decided_runs(hello)?;
+        }
         let (now, is_new) = (
             self.endpoints.now,
             self.endpoints[hello.station].latest.is_none(),
         );
         let playing = Playing {
-            fleet: self.fleet.as_ref(),
-            time: self.time,
+            fleet: aside.map(|_| &hello.fleet).or(self.fleet.as_ref()),
+            time: aside.map_or(self.time, |it| it.max(hello.latest)),
             is_resuming: self.flow.counts.planned_slots == 0,
             expects_return: self.restarted.is_some_and(|at| now - at < CHANGEOVER),
             is_deserted: !self.has_attached_any() && now - self.last_newcomer >= self.patience,
@@ -54,12 +63,14 @@ impl Conductor {
             (tries.pid, tries.ahead) = (pid, Some(hello.latest).filter(|&it| it > self.time));
             return Ok(verdict);
         }
-        if self.fleet.as_ref() != Some(&hello.fleet) {
+        if aside.is_none() && self.fleet.as_ref() != Some(&hello.fleet) {
             self.adopt(hello.fleet.clone())?;
         }
-        let calendar = Calendar::of(&hello.fleet);
+        let calendar = self.calendar().expect("a fleet plays");
         self.drop_echo(hello, &calendar);
-        self.catch_up_with(hello.latest, &calendar)?;
+        if aside.is_none() {
+            self.catch_up_with(hello.latest, &calendar)?;
+        }
         self.follow_stations_clocks(&calendar)?;
         Ok(Ok(match self.is_sure_of_time() {
             true => Admission::Now,
@@ -86,6 +97,9 @@ impl Conductor {
         endpoint.hardware = hello.hardware;
         endpoint.tries.note_endpoint(self.time.next_run());
         self.endpoints.send(id, &ToStation::Welcome(self.clock));
+        if let Some(time) = self.time_aside(hello) {
+            self.set_aside(id, &hello.fleet, time);
+        }
         self.join(id);
     }
 
@@ -94,6 +108,7 @@ impl Conductor {
         let is_kin = |it: &PublicFleet| *it != hello.fleet && it.id == hello.fleet.id;
         let is_free = |endpoint: &Endpoint| endpoint.connection.is_none() || endpoint.is_astray();
         self.fleet.as_ref().is_some_and(is_kin)
+            && self.time_aside(hello).is_none()
             && self.endpoints.own.contains(&hello.station)
             && is_free(&self.endpoints[hello.station])
     }
@@ -113,6 +128,9 @@ impl Conductor {
     /// Tells each station that is astray when its runs start and end, as its own radio would. Beyond the
     /// fleet's next run it is told the fleet's time, since it could not catch up until the fleet had got there.
     pub(super) fn time_strays(&mut self, calendar: &Calendar) {
+        if self.turn.is_some() {
+            return;
+        }
         let (air, endpoints, now) = (self.running_air(), &mut self.endpoints, self.time);
         self.strays.retain(|&id| {
             let Some(own) = &endpoints[id].astray else {
@@ -151,11 +169,14 @@ impl Conductor {
     }
 
     /// Puts a connected station on the air from the next block.
-    fn join(&mut self, id: StationId) {
+    pub(super) fn join(&mut self, id: StationId) {
         let calendar = self.calendar().expect("a station has attached");
         self.endpoints[id].joined = Some((self.endpoints.now, self.next_serial(&calendar)));
         self.endpoints[id].presence = Presence::Present;
-        if self.endpoints[id].told.is_some_and(|told| told < self.time) {
+        let endpoint = &self.endpoints[id];
+        let is_told_here =
+            endpoint.aside.is_none() && !(endpoint.is_astray() && self.turn.is_some());
+        if is_told_here && endpoint.told.is_some_and(|told| told < self.time) {
             self.endpoints.send(id, &ToStation::Missed);
         }
         // A new process may have an old disk, and the runs since may have been played.
@@ -187,7 +208,7 @@ impl Conductor {
         self.withdraw(id, Presence::Absent);
         let endpoint = &mut self.endpoints[id];
         (endpoint.connection, endpoint.told, endpoint.unconfirmed) = (None, None, 0);
-        endpoint.astray = None;
+        (endpoint.astray, endpoint.aside) = (None, None);
         endpoint.owed.clear();
     }
 
@@ -222,7 +243,9 @@ impl Conductor {
         };
         let (input, mut used) = (connection.buffers().0, 0);
         let (calendar, mut questions) = (Calendar::of(&fleet), 0);
-        while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
+        let own = self.endpoints[id].aside.as_ref().unwrap_or(&fleet);
+        let limit = own.max_message();
+        while let Some((answer, length)) = wire::decode(&input[used..], limit)? {
             match answer {
                 FromStation::AskTime => questions += 1,
                 FromStation::Built(at) => self.endpoints[id].built_at = Some(at),
@@ -243,9 +266,11 @@ impl Conductor {
             used += length;
         }
         connection.consume(used);
+        let endpoint = &self.endpoints[id];
+        let now = (endpoint.aside.as_ref().and(endpoint.told)).unwrap_or(self.time);
         for _ in 0..questions {
             if connection.backlog() < MAX_BACKLOG {
-                wire::encode(&ToStation::Now(self.time), &mut connection.output);
+                wire::encode(&ToStation::Now(now), &mut connection.output);
                 self.endpoints.flush_soon(id);
             }
         }

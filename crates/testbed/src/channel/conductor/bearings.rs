@@ -55,6 +55,7 @@ impl Conductor {
             self.endpoints[id].boot = None;
         }
         self.finish_blocks()?;
+        self.others.clear();
         let (calendar, saved) = (Calendar::of(&fleet), self.resolver.stage().folder.fleet());
         let previous = self.fleet.replace(fleet.clone());
         if is_untold {
@@ -332,7 +333,10 @@ impl Conductor {
     /// clock would have. Otherwise it would sit a run out, for fear that a copy had played them.
     pub(super) fn count_out_absence(&mut self, id: StationId, seen: Time, calendar: &Calendar) {
         let absence = self.absence.clone();
-        if seen.next_run() >= absence.start && absence.end - absence.start <= COUNTED_OUT {
+        if self.turn.is_none()
+            && seen.next_run() >= absence.start
+            && absence.end - absence.start <= COUNTED_OUT
+        {
             for run in seen.next_run()..absence.end {
                 self.endpoints
                     .tell(id, calendar.deadline(Time::At { run, slot: 0 }));
@@ -357,19 +361,18 @@ impl Conductor {
     }
 
     /// After air time has leapt, brings the clock's reading up to it.
-    fn skip_what_is_past(&mut self, calendar: &Calendar) -> Result<()> {
+    pub(super) fn skip_what_is_past(&mut self, calendar: &Calendar) -> Result<()> {
         let due = calendar.air_time(calendar.next(self.time));
         let Some(air) = self.pace.air().filter(|&air| air > due + STALL) else {
             return Ok(());
         };
         let now = calendar.reading_at(air);
-        let now = self
-            .hold
+        let now = (self.hold.filter(|_| self.turn.is_none()))
             .map_or(now, |hold| now.min(calendar.round_up(hold)));
         if now > self.time && is_playable(now) {
             self.finish_blocks()?;
             let absence = self.time.next_run()..calendar.last_deadline(now).next_run();
-            if !absence.is_empty() {
+            if !absence.is_empty() && self.turn.is_none() {
                 self.absence = absence;
             }
             self.skip_to(calendar.after_pledge(now))?;

@@ -31,24 +31,28 @@ impl Conductor {
 
     /// Whether the clock stands at its hold, with all that came before it done.
     pub fn is_held(&self) -> bool {
-        self.is_at_hold() && (self.phase == Phase::Settled || self.fleet.is_none())
+        self.is_at_hold()
+            && (self.phase == Phase::Settled || self.fleet.is_none())
+            && self.next_turn().is_none()
     }
 
     /// Whether the clock has got to `time`, and has settled if it is to stand there.
     pub fn has_reached(&self, time: Time) -> bool {
         let time = self.round_up(time);
-        let untold = self.phase == Phase::Reached && self.time == time;
-        self.time >= time && (self.is_held() || !untold && !self.is_at_hold())
+        let untold = self.phase == Phase::Reached && self.turn.is_none() && self.time == time;
+        self.shown().1 >= time && (self.is_held() || !untold && !self.has_come_to_hold())
     }
 
     pub(super) fn is_at_hold(&self) -> bool {
-        self.hold
-            .is_some_and(|hold| self.time >= self.round_up(hold))
+        self.turn.is_none() && self.has_come_to_hold()
+    }
+
+    fn has_come_to_hold(&self) -> bool {
+        (self.hold).is_some_and(|hold| self.shown().1 >= self.round_up(hold))
     }
 
     fn round_up(&self, time: Time) -> Time {
-        self.calendar()
-            .map_or(time, |calendar| calendar.round_up(time))
+        (self.shown().0).map_or(time, |it| Calendar::of(it).round_up(time))
     }
 
     /// Takes the clock one phase or one reading on, if it may go. Returns whether it did.
@@ -79,6 +83,7 @@ impl Conductor {
                     return Ok(false);
                 }
                 self.time_strays(calendar);
+                self.call_in();
                 self.announce();
                 (self.trace).note("hold", || [idle.into(), standing.into()]);
             }
@@ -99,6 +104,7 @@ impl Conductor {
                     self.resolver.stage().folder.set_mark(mark)?;
                 }
             }
+            _ if self.next_turn().is_some() && !self.heartbeat => return Ok(false),
             _ if standing => {
                 self.stand(calendar, standing)?;
                 return Ok(false);
@@ -140,6 +146,7 @@ impl Conductor {
         }
         self.heartbeat
             || self.clock == Clock::Virtual
+                && self.turn.is_none()
                 && self.hold.is_none()
                 && !self.is_manned()
                 && !self.peers.are_manned()
@@ -147,8 +154,8 @@ impl Conductor {
 
     /// Whether the virtual clock waits for a station that is between two requests for an endpoint. One with
     /// something new to try gets as long as it takes. The rest share one patience, since they may go round for ever.
-    fn awaits_returns(&mut self, refused_too: bool) -> bool {
-        if self.clock == Clock::Real {
+    pub(super) fn awaits_returns(&mut self, refused_too: bool) -> bool {
+        if self.clock == Clock::Real || self.turn.is_some() {
             return false;
         }
         let has_news = |endpoint: &Endpoint| match endpoint.retuning {
@@ -213,9 +220,14 @@ impl Conductor {
             let played_from = guess.played_from.or(time.run());
             self.guess = Some(Guess { played_from });
         }
-        let folder = &mut self.resolver.stage().folder;
-        folder.note(
-            time,
+        let stage = &mut self.resolver.stage();
+        let mark = if stage.sets_marks {
+            time
+        } else {
+            Time::BeforeFirstRun
+        };
+        stage.folder.note(
+            mark,
             self.pace.air_at(Instant::now()),
             self.moved_up,
             self.guess,

@@ -8,6 +8,7 @@ mod newcomers;
 mod patience;
 mod plans;
 mod turnaround;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -36,6 +37,7 @@ use crate::channel::trace::Trace;
 use bearings::PEERS_ANSWER;
 use borders::{Offered, Pledges};
 use plans::Awaited;
+use turns::{Timetable, Turn};
 
 /// What has happened at the clock's present reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,10 @@ pub(crate) struct Conductor {
     pub time: Time,
     pub time_set: SystemTime,
     pub hold: Option<Time>,
+    /// The timetables that are not in play, apart from the main one.
+    others: Vec<Timetable>,
+    /// Set while one of those is.
+    turn: Option<Turn>,
     pub endpoints: Endpoints,
     pub flow: Flow,
     pub resolver: Resolver,
@@ -136,6 +142,7 @@ impl Conductor {
             folder,
             territory: territory.clone(),
             has_tap: recorder.has_tap(),
+            sets_marks: true,
             plans: Vec::new(),
         };
         Conductor {
@@ -144,6 +151,8 @@ impl Conductor {
             time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
+            others: Vec::new(),
+            turn: None,
             endpoints: Endpoints::new(&territory, config),
             flow: Flow::new(stations),
             resolver: Resolver::new(stage, waker),
@@ -198,6 +207,7 @@ impl Conductor {
         self.endpoints.now = Instant::now();
         self.keep_pace()?;
         self.follow_peers_fleet()?;
+        self.take_turns()?;
         let Some(calendar) = self.calendar() else {
             return Ok(Duration::MAX);
         };
@@ -240,7 +250,8 @@ impl Conductor {
         self.flow.advance(&mut self.endpoints);
         while let Some(block) = self.flow.pop_finished() {
             (self.trace).note("end", || [block.layout.index, block.most_steps()]);
-            self.recorder.record(&block, &calendar.0)?;
+            let beside = self.turn.as_ref().and(self.fleet.as_ref());
+            (self.recorder).record(&block, &calendar.0, beside.map(|it| it.shift_ns))?;
             self.resolver.discard(block);
         }
         Ok(next_frame)
@@ -278,7 +289,7 @@ impl Conductor {
     }
 
     fn is_manned(&self) -> bool {
-        self.endpoints.iter().any(Endpoint::is_manned)
+        self.endpoints.iter().any(Endpoint::has_runs)
     }
 
     /// The next block to be played.

@@ -216,7 +216,7 @@ impl Conductor {
                         false => Part::Rover(packed),
                     }
                 }
-                None if endpoint.is_astray() && endpoint.is_on_air() && has_beacon() => {
+                None if !endpoint.is_manned() && endpoint.is_on_air() && has_beacon() => {
                     Part::Overhears
                 }
                 None if !endpoint.is_manned() || needs.of(endpoint.planning).next().is_some() => {

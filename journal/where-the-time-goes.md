@@ -1,0 +1,61 @@
+# Where the time goes
+
+`benches/where` plays the main job and prints the tables below. Run it again after each big change.
+
+The job is `demo --load 200`: three runs of 800 rovers and their fence, as real processes on the virtual clock, with their folders on ext4. Rovers drive anywhere, and 5% of all stations are killed or stopped in each run.
+Clients add heavy-tailed amounts, far more often at some rovers than at others. `check` judges every answer. The machine is an idle AMD EPYC virtual machine with 32 cores and 64 GiB.
+
+## How it is measured
+
+| Column | Method |
+|---|---|
+| Half, 90%, last | The channel notes the time of every answer. A station has finished a block at its last answer in it. The times count from the end of the block before, and are summed over a phase's blocks and the three runs |
+| Cores | `perf` samples all cores until the 90%. The stations' samples are sending if the stack has a socket call or a wake, disk if it has ext4, and otherwise computing. The others are the channel's, the launcher's and the kernel's own |
+| Stations | Looks at random stations in `/proc`, until the 90%: running or ready to, waiting for the disk, or asleep. One that is asleep waits for the channel's next question |
+| The last was | By share of the time from the 90% to the last. It was slow if its last answer took over half of that, and otherwise the question came late |
+| Air | That of one run, by the timetable. Its floor here is the most frames that one radio sent and heard in each block, times the slot: no schedule carries the same frames in less |
+
+**The limit** is the work that the machine cannot be spared, spread over all its cores. That is the CPU of `simulate` on the same scenario, a bare round trip through a pipe for each wake of a station, and a bare start for each process.
+It leaves out that frames wait for each other, so it is far too low for the wall time, and fair for the CPU.
+
+## Before the stand-in's changes of 0.15.0
+
+Seed 31, with 1,077 stations: **17.3 s and 133 s of CPU, against a limit of 0.36 s and 11.4 s.** That is 8.5 s to simulate it, 265,986 round trips of 6.1 µs, and 1.1 ms a start.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was | Air, ms | Its floor |
+|---|---|---|---|---|---|---|---|---|---|
+| Laying the fence, provisioning | 2.52 |  |  |  | 0.0, 0.0, 0.0, 2.5 |  |  |  |  |
+| Starting | 3.07 | 1.33 | 2.50 | 2.87 | 8.3, 0.1, 3.8, 1.9 | 13%, 3%, 84% | a new process 100% |  |  |
+| Saves | 1.07 | 0.84 | 0.99 | 1.01 | 1.9, 0.4, 3.4, 0.7 | 7%, 75%, 19% | a rover slow to answer 100% |  |  |
+| Holds for faults | 4.60 | 1.91 | 2.65 | 4.40 | 4.0, 0.7, 2.6, 1.4 | 16%, 37%, 47% | a new process 92% |  |  |
+| Roll calls, orders | 0.85 | 0.66 | 0.80 | 0.85 | 3.0, 0.8, 0.1, 2.7 | 1%, 0%, 99% | a relay waiting for others 57%; a relay slow to answer 39% | 111 | 49 |
+| Contests, echoes | 1.16 | 0.85 | 1.10 | 1.16 | 3.4, 1.6, 0.1, 2.7 | 4%, 0%, 96% | a rover slow to answer 59%; a relay slow to answer 24% | 444 | 41 |
+| Gather | 1.01 | 0.91 | 0.98 | 1.01 | 3.6, 0.9, 0.1, 3.4 | 1%, 0%, 99% | a relay waiting for others 70%; a relay slow to answer 30% | 335 | 259 |
+| Spread | 0.71 | 0.63 | 0.66 | 0.70 | 2.5, 0.9, 0.1, 2.8 | 1%, 0%, 99% | a relay waiting for others 95% | 197 | 197 |
+| Vote, beacon | 0.58 | 0.47 | 0.54 | 0.58 | 3.1, 1.1, 0.1, 3.1 | 1%, 0%, 99% | a relay waiting for others 89%; a relay slow to answer 11% | 203 | 112 |
+| Deadline, questions, inputs | 0.70 | 0.04 | 0.06 | 0.12 | 6.9, 3.2, 2.4, 1.2 | 53%, 0%, 47% | a relay slow to answer 83%; a rover slow to answer 17% |  |  |
+| Last deadline, stopping, `check` | 1.01 |  |  |  | 9.8, 0.3, 0.1, 1.5 | 56%, 1%, 43% |  |  |  |
+
+One client then made 2,000 of each request, over the socket, at the rovers of a calm fleet of the same size.
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 1.69 | 2.88 |
+| `result`, between runs | 0.30 | 0.69 |
+| `submit`, while runs race | 2.55 | 7.46 |
+| `result`, while runs race | 0.33 | 0.76 |
+
+**The frames are a quarter of the time.** The rest is starting 1,077 processes on one disk, holding the clock some 70 times while a struck station starts again, and the saves. The only long tail is in those holds.
+While frames move, 99% of the stations sleep and 7 of 32 cores work: each frame waits for those that its speaker heard, and one thread of the channel passes them all on.
+
+## What the field pays
+
+A run has 1,290 ms of air, and its own frames need at least 658. A model that sends each thing once, with no loss and no failure but with tags and slot overheads, needs far fewer frames.
+
+| ms | Roll calls, orders | Contests, echoes | Gather | Spread | Vote, beacon | All |
+|---|---|---|---|---|---|---|
+| Air | 111 | 444 | 335 | 197 | 203 | 1,290 |
+| The busiest radio | 49 | 41 | 259 | 197 | 112 | 658 |
+| That model | 9 | 8 | 29 | 29 | 6 | 81 |
+
+So the contests are mostly empty slots, and the gather and the spread mostly repeats.
