@@ -8,15 +8,16 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// Every command under its heading, in the order in which a new user needs them.
-const GROUPS: [(&str, &str); 5] = [
+const GROUPS: [(&str, &str); 6] = [
     (
         "In the field, to set a fleet up",
         "plan audit provision station fleet rekey bind",
     ),
     (
         "In the field, to use it",
-        "submit result status order inbox dropped gateway",
+        "submit result status order inbox dropped",
     ),
+    ("At base camp", "gateway rovers export backup restore"),
     (
         "For testing, with no radio",
         "demo generate simulate cluster fault check search",

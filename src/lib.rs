@@ -81,8 +81,10 @@ enum Cli {
     Bind(commands::bind::Bind),
     #[command(flatten)]
     Client(commands::client::Command),
-    /// Link a rover to base camp: MQTT, Prometheus metrics and a page for the crew
+    /// Link a rover to base camp: a console, a history, MQTT and Prometheus metrics
     Gateway(Box<quiet_mesh_gateway::Options>),
+    #[command(flatten)]
+    Camp(commands::camp::Command),
     /// Print a completion script for a shell
     #[command(after_help = "For example: source <(quiet-mesh completions bash)")]
     Completions {
@@ -130,6 +132,7 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
             let _log = logging::Log::start();
             quiet_mesh_gateway::run(*options).map(|()| ExitCode::SUCCESS)
         }
+        Cli::Camp(command) => command.run().map(|()| ExitCode::SUCCESS),
         Cli::Completions { shell } => help::completions(shell, command_line()),
     }
 }

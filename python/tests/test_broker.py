@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, until
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
 from quiet_mesh import Refused
 from quiet_mesh.mqtt import Gateway
 
@@ -370,16 +370,57 @@ def test_python_hears_an_answer_that_has_no_room_for_its_request(camp: Camp) -> 
         Gateway(camp.subscribe().client, station=0, timeout=150).order("x" * 2000, key="k")
 
 
-def test_a_huge_message_takes_no_memory(camp: Camp) -> None:
+def peak_kib_after_a_huge_message(camp: Camp, mqtt: str) -> int:
     camp.broker()
-    crew, url = camp.subscribe(), camp.gateway()
+    crew, url = camp.subscribe(), camp.gateway(mqtt)
     crew.client.unsubscribe("quiet-mesh/#")
     camp.logged("gateway", "broker is connected")
     crew.send("input", " " * 100_000_000)
     crew.send("input", '{"add": 5, "key": "a"}')
     await_open_requests(camp, url, 1)
     status = Path(f"/proc/{camp.processes['gateway'].pid}/status").read_text()
-    assert int(status.split("VmHWM:")[1].split()[0]) < 90_000
+    return int(status.split("VmHWM:")[1].split()[0])
+
+
+def test_a_huge_message_takes_no_memory(camp: Camp) -> None:
+    assert peak_kib_after_a_huge_message(camp, f"--mqtt {HOST}:{PORT}") < 90_000
+
+
+@known_issue
+def test_known_issue_nor_does_a_huge_message_under_3_1_1(camp: Camp) -> None:
+    with proxy(refuses_5=True) as mqtt:
+        assert peak_kib_after_a_huge_message(camp, mqtt) < 90_000
+
+
+@known_issue
+def test_known_issue_a_lost_message_with_no_number_is_an_alarm(camp: Camp) -> None:
+    rules = f"user crew\ntopic #\nuser gateway\ntopic #\ntopic deny quiet-mesh/{OWN}/input\n"
+    Path("acl").write_text(rules)
+    camp.broker("allow_anonymous true\nacl_file acl")
+    crew, url = camp.subscribe(), camp.gateway(f"--mqtt {HOST}:{PORT} --mqtt-user gateway")
+    camp.logged("gateway", "drops no topic")
+    crew.send("input", '{"add": 5, "key": "a"}')
+    crew.send("order", '{"text": "it follows the input", "key": "b"}')
+    crew.wait(FATE, key="b")
+    assert "may be lost" in camp.get(url)
+
+
+@known_issue
+def test_known_issue_a_held_correction_with_no_date_stays_in_its_season(camp: Camp) -> None:
+    camp.broker()
+    crew, bridge = camp.subscribe(), camp.subscribe().client
+    camp.gateway()
+    bridge.disconnect()
+    bridge.loop_stop()
+    bridge.publish(f"quiet-mesh/{OWN}/input", '{"add": -5, "key": "old"}', qos=1)
+    camp.new_season(2)
+    camp.play(4)
+    crew.send("input", '{"add": 5, "key": "new"}')
+    until(lambda: camp.play()["sum"] == 5)
+    bridge.reconnect()
+    bridge.loop_start()
+    until(lambda: camp.play() and '"final":true,"key":"old"' in "".join(crew.texts(FATE)))
+    assert camp.play()["sum"] == 5
 
 
 def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:

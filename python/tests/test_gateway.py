@@ -59,7 +59,7 @@ def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     camp.wipe_rover_0()
     camp.broker()
     heard = camp.subscribe()
-    assert "rovers counted in run 8" in camp.get(camp.gateway())
+    assert "rovers counted <small>in run 8" in camp.get(camp.gateway())
     until(lambda: {it for run in range(9) for it in heard.texts(f"{OWN}/runs/{run}")} >= reports)
 
 
@@ -326,7 +326,7 @@ def test_the_page_and_the_metrics_show_the_last_census(camp: Camp) -> None:
     metrics = camp.get(f"{url}metrics") + "\n"
     assert "_sum_samples 37\n" in metrics and "_count_rovers 3\n" in metrics
     assert passes_promtool(metrics) and not passes_promtool(metrics.replace("_samples", ""))
-    assert "3 <bdi>&lt;i&gt;Di</bdi><td>run 1" in camp.get(url)
+    assert re.search("<bdi>&lt;i&gt;Di</bdi>.*#3.* since run 1,", camp.get(url))
     assert "ask for localhost" in camp.get(f"{url} --header Host:rival.example")
     for line, words in {
         "fleet": "not a station's folder",
@@ -411,7 +411,7 @@ def test_a_low_battery_and_a_dead_relay_are_to_be_visited(site: Camp) -> None:
     )
     heard.send("order", '{"text": "this fleet carries none", "key": "k"}')
     heard.wait(FATE, error="no-room")
-    assert "low battery<td>10%" in site.get(url)
+    assert re.search("low battery\n.*Battery 10% in run", site.get(url))
     metrics = site.get(f"{url}metrics") + "\n"
     assert f'quiet_mesh_battery_ratio{{station="{low}"}} 0.1\n' in metrics
     assert passes_promtool(metrics)

@@ -3,6 +3,7 @@
 mod arguments;
 pub mod audit;
 pub mod bind;
+pub mod camp;
 pub mod check;
 pub mod client;
 pub mod fleet;

@@ -36,6 +36,14 @@ pub fn quoted(text: &str) -> String {
     )
 }
 
+/// Keeps a spreadsheet from running text as a formula.
+pub fn as_text(text: &str) -> String {
+    match text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@']) {
+        true => format!("'{text}"),
+        false => text.to_owned(),
+    }
+}
+
 /// "1 post" or "2 posts".
 pub fn counted(count: impl Display, noun: &str) -> String {
     match count.to_string() {

@@ -374,6 +374,11 @@ impl Client {
         self.get_if_any("/v1/fence")
     }
 
+    /// Where the fixed stations stand.
+    pub fn map(&self) -> Result<crate::FleetMap, Error> {
+        Ok(self.get_if_any("/v1/map")?.unwrap_or_default())
+    }
+
     /// The relays' batteries that runs have told of since the station started, the emptiest first.
     pub fn batteries(&self) -> Result<Vec<Battery>, Error> {
         Ok(self.get_if_any("/v1/batteries")?.unwrap_or_default())

@@ -45,8 +45,8 @@ pub use report::{
     AbortReport, RecoveryReport, Row, Rows, RunHistory, RunPage, RunReport, RunStatus, Values,
 };
 pub use status::{
-    Battery, FenceReport, FieldValue, LOW_BATTERY, NextEpoch, NextRun, RadioState, RosterEntry,
-    RunProgress, StationClock, Status,
+    Battery, FenceReport, FieldValue, FixedStation, FleetMap, LOW_BATTERY, NextEpoch, NextRun,
+    RadioState, RosterEntry, RunProgress, StationClock, Status,
 };
 pub use submission::Submission;
 pub use total::Total;

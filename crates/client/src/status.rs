@@ -118,6 +118,24 @@ pub struct FenceReport {
     pub upkeep: Upkeep,
 }
 
+/// Where a fleet's fixed stations stand. All of it is public.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetMap {
+    /// Where x and y are 0, if the fleet was planned in degrees.
+    pub origin: Option<quiet_mesh_core::Origin>,
+    /// The relays, and the rovers that are parked in a relay's place.
+    pub fence: Vec<FixedStation>,
+}
+
+/// A station of the fence.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FixedStation {
+    /// Its id.
+    pub station: StationId,
+    /// Where it was surveyed.
+    pub place: Place,
+}
+
 /// A battery under this percentage needs a visit.
 pub const LOW_BATTERY: u8 = 20;
 

@@ -33,6 +33,20 @@ pub(crate) fn last_commit(store: &Store) -> Result<Option<Run>> {
     Ok(None)
 }
 
+/// Names the place before the report `next`, which follows the `last`. Its digest tells it from a place in
+/// another fleet's archive, or another store's.
+pub(crate) fn cursor(next: usize, last: &RunReport) -> (usize, String) {
+    let digest = blake3::hash(json!(last).to_string().as_bytes());
+    (next, digest.to_string())
+}
+
+/// The number of the report after a [`cursor`], or 0 if that is not of this archive.
+pub(crate) fn place(store: &Store, named: (usize, String)) -> Result<usize> {
+    let last = read(store, named.0.saturating_sub(1), 1)?;
+    let is_ours = last.first().is_some_and(|it| cursor(named.0, it) == named);
+    Ok(if is_ours { named.0 } else { 0 })
+}
+
 pub(crate) fn append(store: &Store, reports: &[RunReport], cursor: &str) -> Result<()> {
     let (len, _) = end(store)?;
     let entries = (len..).map(name).zip(reports.iter().map(|it| json!(it)));

@@ -1,14 +1,15 @@
 //! Links one rover to base camp. It is a client of the station's API, and holds none of the mesh's keys.
 //!
 //! Each part has a thread, so a broker or a station that hangs stops only what needs it. `view`
-//! watches the station and fills the `archive`,
-//! `broker` talks MQTT, `requests` delivers inputs and orders, and `web`
-//! serves the page and the metrics.
+//! watches the station and fills the `archive`, `recorder` keeps the `history`, `broker` talks MQTT,
+//! `requests` delivers inputs and orders, and `web` serves the `console` and the metrics.
 
 mod archive;
 mod broker;
 mod clock;
+pub mod console;
 mod dates;
+pub mod history;
 mod intake;
 mod keys;
 mod link;
@@ -17,12 +18,11 @@ mod message;
 mod metrics;
 mod old_keys;
 mod options;
-mod page;
 mod peer;
+mod recorder;
 mod request;
 mod requests;
 mod senders;
-mod situation;
 mod store;
 mod tls;
 mod view;
@@ -39,10 +39,12 @@ use quiet_mesh_core::Role;
 use tokio::signal::unix::{SignalKind, signal};
 
 use clock::Reading;
+use console::{Console, Setting};
 use dates::Dates;
 use keys::Keys;
 use loss::{LOSSES, Loss};
 pub use options::Options;
+use recorder::Recorder;
 use requests::Requests;
 use store::{Fatal, Store};
 use view::{Part, View};
@@ -70,11 +72,32 @@ struct Gateway {
     dates: Mutex<Dates>,
     /// The last of its clock.
     reading: Mutex<Option<Reading>>,
+    setting: Setting,
+    has_broker: bool,
+    /// Whether every reader gets each rover's samples and place.
+    shares_rovers: bool,
+    /// Held while an order from the console is taken.
+    ordering: Mutex<()>,
 }
 
 impl Gateway {
     fn view(&self) -> MutexGuard<'_, View> {
         self.view.lock().expect("a panic ends the gateway")
+    }
+
+    fn console(&self, now: Timestamp) -> Result<Console> {
+        let orders = console::orders::list(self)?;
+        let console = console::draw(&mut self.view(), &self.setting, now);
+        Ok(Console { orders, ..console })
+    }
+
+    /// The console of now, for a reader who `sees_secrets` or not.
+    fn console_for(&self, sees_secrets: bool) -> Result<Console> {
+        let console = self.console(Timestamp::now())?;
+        Ok(match sees_secrets {
+            true => console,
+            false => console.without_secrets(),
+        })
     }
 
     /// The fleet and the station that it serves, once that has ever answered.
@@ -158,6 +181,7 @@ pub async fn run(options: Options) -> Result<()> {
         signal(SignalKind::terminate())?,
     );
     let (broker, state) = (options.broker()?, options.state()?);
+    let setting = options.setting()?;
     let site = web::Site::bind(&options).await?;
     let store = Store::open(&state)
         .with_context(|| format!("cannot keep the gateway's state in {}", state.display()))?;
@@ -171,6 +195,10 @@ pub async fn run(options: Options) -> Result<()> {
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),
         store,
+        setting,
+        has_broker: broker.is_some(),
+        shares_rovers: options.share_rovers,
+        ordering: Mutex::default(),
     });
     let (failure, mut failures) = tokio::sync::mpsc::unbounded_channel();
     let start = |part, work: Box<Work>| {
@@ -182,6 +210,12 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(broker) = broker {
         start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
     }
+    // The first page has the history. A step that fails is tried again, and then raises its alarm.
+    let mut recorder = Recorder::new(history::History::locate(&state));
+    _ = recorder.step(&gateway);
+    let recorder = Mutex::new(recorder);
+    let record = move |it: &Gateway| recorder.lock().expect("a panic ends the gateway").step(it);
+    start(Part::History, Box::new(record));
     tokio::select! {
         Some(error) = failures.recv() => Err(error),
         end = site.serve(gateway.clone()) => end,

@@ -2,26 +2,38 @@
 
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
 
+use crate::console::Console;
 use crate::view::{Part, View};
 
 /// A figure that is not known has no sample, since a 0 would be plotted.
-pub(crate) fn render(view: &View, open_requests: usize) -> prometheus::Result<String> {
+pub(crate) fn render(
+    console: &Console,
+    view: &View,
+    open_requests: usize,
+) -> prometheus::Result<String> {
     let (census, fence) = (
-        view.season().next_back(),
+        console.census.as_ref(),
         view.fence.as_ref().map(|it| &it.upkeep),
     );
+    let runs = view.summary.timeline.decided.iter();
+    let excluded = census.and_then(|census| runs.rev().find(|it| it.moment == census.moment));
+    let (attendance, is_current) = (console.attendance.as_ref(), console.doubt.is_none());
     #[rustfmt::skip]
     let gauges = [
         // Prometheus keeps the endings _sum and _count for histograms.
-        ("census_sum_samples", "The sum of the last census", census.map(|it| it.sum)),
-        ("census_count_rovers", "The count of the last census", census.map(|it| it.count)),
-        ("census_season_sum_samples", "Its sum, with the tallies of the rovers that it left out", census.and_then(|it| it.season_sum)),
-        ("census_excluded_rovers", "The rovers that it left out", census.map(|it| it.excluded.len() as u64)),
-        ("census_run", "The last run that had members", census.map(|it| it.run)),
-        ("census_start_time_seconds", "When that run started", census.and_then(|it| Some(it.started_at?.as_second() as u64))),
+        ("census_sum_samples", "The sum of the last census", census.map(|it| it.found.sum)),
+        ("census_count_rovers", "The count of the last census", census.map(|it| it.found.count)),
+        ("census_season_sum_samples", "Its sum, with the tallies of the rovers that it left out", census.and_then(|it| it.found.season_sum)),
+        ("census_excluded_rovers", "The rovers that it left out", excluded.map(|it| it.excluded.len() as u64)),
+        ("census_run", "The last run that had members", census.map(|it| it.moment.run)),
+        ("census_start_time_seconds", "When that run started", census.and_then(|it| Some(it.moment.at?.as_second() as u64))),
         ("fence_relays", "The relays of the fence", fence.map(|it| it.relays as u64)),
         ("fence_relays_down", "The relays to mend", fence.map(|it| it.down.len() as u64)),
         ("fence_relays_cut_off", "The relays that may lie behind a break", fence.map(|it| it.cut_off.len() as u64)),
+        ("fence_relays_to_visit", "The relays that are down or low on battery", fence.map(|_| view.visits().len() as u64)),
+        ("fleet_missing_rovers", "The rovers that the last result left out", attendance.map(|it| it.found.missing as u64)),
+        ("fleet_change_under_way", "Whether a change of the fleet waits to take force", console.station.map(|_| console.change.is_some().into())),
+        ("gateway_current", "Whether the station is known to have seen no run end since the last result", Some(is_current.into())),
         ("gateway_last_run", "The latest run to have ended at the station", view.status.as_ref().and_then(|it| it.last_run)),
         ("gateway_alarms", "The alarms of the station and the gateway", Some(view.alarms().len() as u64)),
         ("gateway_station_up", "Whether the station answers", view.is_up(Part::Station).map(u64::from)),
@@ -40,14 +52,43 @@ pub(crate) fn render(view: &View, open_requests: usize) -> prometheus::Result<St
                 .set(value as f64);
         }
     }
-    let levels = family(
-        "battery_ratio",
-        "A relay's last known charge, from 0 to 1",
-        &["station"],
+    let today = family(
+        "today_samples",
+        "What the fleet has found in base camp's day",
+        &[],
     )?;
+    (console.found_today()).inspect(|&it| today.with_label_values::<&str>(&[]).set(it as f64));
+    let of_station = |name, help| family(name, help, &["station"]);
+    let levels = of_station("battery_ratio", "A relay's last known charge, from 0 to 1")?;
     for battery in &view.batteries {
         let level = levels.with_label_values(&[battery.station.to_string()]);
         level.set(f64::from(battery.percent) / 100.0);
+    }
+    let help =
+        "When the first run that left a missing rover out started, or NaN if that is not known";
+    let absences = family(
+        "rover_missing_since_seconds",
+        help,
+        &["station", "name", "cause"],
+    )?;
+    let tallies = of_station("rover_season_samples", "A rover's counted tally")?;
+    let finds = of_station(
+        "rover_today_samples",
+        "What a rover has found in base camp's day",
+    )?;
+    for rover in &console.rovers {
+        let (id, name) = (
+            rover.station.to_string(),
+            rover.name.as_deref().unwrap_or_default(),
+        );
+        if let Some(it) = &rover.absence {
+            let since = it.since.at.map_or(f64::NAN, |it| it.as_second() as f64);
+            absences
+                .with_label_values(&[&id, name, &it.cause])
+                .set(since);
+        }
+        (rover.tally).inspect(|&it| tallies.with_label_values(&[&id]).set(it.into()));
+        (rover.today).inspect(|&it| finds.with_label_values(&[&id]).set(it as f64));
     }
     TextEncoder.encode_to_string(&registry.gather())
 }

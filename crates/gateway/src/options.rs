@@ -9,6 +9,7 @@ use quiet_mesh_client::{API_LOCK, SOCKET};
 use rumqttc::Transport;
 use tokio_rustls::TlsAcceptor;
 
+use crate::console::{Setting, time_zone};
 use crate::tls;
 use crate::wire::Broker;
 
@@ -21,7 +22,7 @@ use crate::wire::Broker;
 pub struct Options {
     /// A rover's folder, or the one that its --api names
     pub folder: PathBuf,
-    /// Where the gateway keeps what it has taken and published [default: FOLDER/gateway]
+    /// Where the gateway keeps its history, and what it has taken and published [default: FOLDER/gateway]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
     /// The MQTT broker. mqtts://HOST:PORT uses TLS
@@ -50,12 +51,24 @@ pub struct Options {
     /// The key of --mqtt-cert
     #[arg(long, value_name = "PEM", requires = "mqtt_cert")]
     mqtt_key: Option<PathBuf>,
-    /// Where to serve the page and /metrics [default: 127.0.0.1:9883, or a free port if that is taken]
+    /// Where to serve the console and /metrics [default: 127.0.0.1:9883, or a free port if that is taken]
     #[arg(long, value_name = "IP:PORT")]
     pub(crate) listen: Option<SocketAddr>,
-    /// A file with the secret that readers of the page and metrics must give. Only with it may --listen go beyond this machine
+    /// A file with the secret that readers of the console and metrics must give. Only with a secret may --listen go beyond this machine
     #[arg(long, value_name = "FILE")]
     pub(crate) secret_file: Option<PathBuf>,
+    /// A file with another secret, whose holder may also send orders, and sees each rover's samples. With neither, the gateway's own user may
+    #[arg(long, value_name = "FILE")]
+    pub(crate) operator_secret_file: Option<PathBuf>,
+    /// Give each rover's samples and place to every reader of the console, on MQTT and in the metrics too
+    #[arg(long)]
+    pub(crate) share_rovers: bool,
+    /// The zone of base camp's days, such as America/Phoenix [default: this machine's]
+    #[arg(long, value_name = "ZONE")]
+    time_zone: Option<String>,
+    /// The fleet's scenario, which has the map's ground [default: FOLDER/../scenario, if there is one]
+    #[arg(long, value_name = "DIR")]
+    scenario: Option<PathBuf>,
     /// Serve HTTPS with this certificate
     #[arg(long, value_name = "PEM", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -80,6 +93,21 @@ impl Options {
             "{name} is not a station's folder"
         );
         Ok(self.state.clone().unwrap_or(folder.join("gateway")))
+    }
+
+    pub(crate) fn setting(&self) -> Result<Setting> {
+        let mut setting = Setting::new(time_zone(self.time_zone.as_deref())?);
+        let beside = self.folder.join("../scenario");
+        match &self.scenario {
+            Some(folder) => setting.read(folder).context("cannot read --scenario")?,
+            None if beside.is_dir()
+                && let Err(error) = setting.read(&beside) =>
+            {
+                log::warn!("the map has no ground: {error:#}");
+            }
+            None => {}
+        }
+        Ok(setting)
     }
 
     pub(crate) fn broker(&self) -> Result<Option<Broker>> {

@@ -43,7 +43,11 @@ pub(crate) struct Requests {
 }
 
 fn name(shelf: &str, request: &Request) -> String {
-    format!("{shelf}/{}", json!([request.kind, request.key]))
+    name_of_key(shelf, request.kind, &request.key)
+}
+
+fn name_of_key(shelf: &str, kind: Kind, key: &str) -> String {
+    format!("{shelf}/{}", json!([kind, key]))
 }
 
 /// The kind whose order it keeps. A total keeps its place among the corrections.
@@ -133,7 +137,11 @@ impl Requests {
 
     /// The request that first came with the same key.
     pub fn first(&self, request: &Request) -> Result<Option<Request>> {
-        let find = |shelf| self.store.get::<Request>(&name(shelf, request));
+        self.find(request.kind, &request.key)
+    }
+
+    pub fn find(&self, kind: Kind, key: &str) -> Result<Option<Request>> {
+        let find = |shelf| self.store.get::<Request>(&name_of_key(shelf, kind, key));
         Ok(find("open")?.or(find("closed")?))
     }
 
@@ -179,6 +187,16 @@ impl Requests {
                 (name("closed", &it), json!(it)),
             ]
         }))
+    }
+
+    /// With no broker, nobody is owed the last answer of an order. The console finds it among the closed ones.
+    fn close_orders(&self) -> Result<()> {
+        let is_done = |it: &&Request| it.kind == Kind::Order && it.is_over;
+        let done = Vec::from_iter(self.lock().values().filter(is_done).map(|it| it.place));
+        if !done.is_empty() {
+            self.close(&done)?;
+        }
+        Ok(())
     }
 
     /// Leaves out a request that a repeat has mended meanwhile.
@@ -374,6 +392,9 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
                 // Thousands of open inputs must not keep a rover busy until its next run.
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
             }
+        }
+        if !gateway.has_broker {
+            gateway.requests.close_orders()?;
         }
         gateway.view().report(Part::Delivery, trouble);
         if !has_moved {

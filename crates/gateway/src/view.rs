@@ -1,17 +1,18 @@
-//! What the gateway knows of the fleet: the source of the page, the metrics and the topics of state.
+//! What the gateway knows of the fleet: the source of the console and of the topics of state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_client::{
-    Battery, FenceReport, NextRun, RosterEntry, Rows, Run, RunReport, RunStatus, StationId, Status,
-    Timestamp,
+    Battery, FenceReport, FleetMap, NextRun, RosterEntry, Rows, Run, RunReport, RunStatus,
+    StationId, Status, Timestamp,
 };
 use quiet_mesh_core::{Place, Role};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 
+use crate::history::Summary;
 use crate::loss::{LOSSES, Losses};
 use crate::senders::{SENDERS, Senders};
 use crate::store::Store;
@@ -19,12 +20,19 @@ use crate::{Gateway, HUNG, archive};
 
 /// The name in the store of what the station last said of the fleet.
 const LAST_WORD: &str = "view";
+const MAP: &str = "map";
 
 /// The most reports that one write adds to the archive.
 const BATCH: usize = 1024;
 
 /// A station sees a run start well within this time.
 const OVERDUE_S: i64 = 5;
+
+/// A run's report is in the history well within this time of its end.
+const RECORDING_S: i64 = 2;
+
+/// A history that is failing gets the rows of so many runs once it is mended.
+const UNRECORDED_RUNS: usize = 144;
 
 /// What can fail by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +41,7 @@ pub(crate) enum Part {
     Broker,
     Topics,
     Delivery,
+    History,
 }
 
 #[derive(Default)]
@@ -48,35 +57,28 @@ pub(crate) struct View {
     pub fence: Option<FenceReport>,
     pub batteries: Vec<Battery>,
     pub rows: Option<Rows>,
-    /// The runs that had members.
-    pub censuses: BTreeMap<Run, Census>,
+    pub map: FleetMap,
+    /// Those that the history has yet to get, oldest first. A station keeps only its last.
+    pub unrecorded_rows: Vec<Rows>,
+    pub summary: Summary,
+    /// The station's last run before its present one, and when that gave way, if the gateway saw it do so.
+    run_before: Option<(Option<Run>, Timestamp)>,
     /// The runs that have aborted since the last with a result.
-    pub aborted: BTreeSet<Run>,
+    aborted: BTreeSet<Run>,
+    alarms_since: BTreeMap<String, Timestamp>,
     pub losses: Losses,
     pub senders: Senders,
     /// Each part that has been tried, with what is wrong with it.
     parts: BTreeMap<Part, Option<String>>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Census {
-    pub count: u64,
-    pub sum: u64,
-    pub season_sum: Option<u64>,
-    #[serde(default)]
-    pub run: Run,
-    pub started_at: Option<Timestamp>,
-    #[serde(skip)]
-    pub excluded: Vec<StationId>,
-}
-
 /// A relay that needs the crew.
 #[derive(Serialize)]
 pub(crate) struct Visit {
-    station: StationId,
+    pub station: StationId,
     name: Option<String>,
-    pub place: Place,
-    why: String,
+    place: Place,
+    pub why: String,
     battery: Option<u8>,
     /// The run that carried that level.
     battery_run: Option<Run>,
@@ -89,6 +91,8 @@ impl View {
             store.get(LAST_WORD)?.unwrap_or_default();
         view.losses = store.get(LOSSES)?.unwrap_or_default();
         view.senders = store.get(SENDERS)?.unwrap_or_default();
+        view.map = store.get(MAP)?.unwrap_or_default();
+        view.unrecorded_rows.extend(view.rows.clone());
         for from in (0..archive::end(store)?.0).step_by(BATCH) {
             let reports = archive::read(store, from, BATCH)?;
             reports.iter().for_each(|it| view.note(it));
@@ -105,6 +109,10 @@ impl View {
             Part::Delivery => (
                 "no input or order is held up",
                 "inputs or orders are held up",
+            ),
+            Part::History => (
+                "the history is kept",
+                "the history is not kept. If history.sqlite is damaged, move it away and `restore` a backup",
             ),
         };
         let trouble = trouble.map(|it| format!("{bad}: {it}"));
@@ -140,31 +148,44 @@ impl View {
         .collect()
     }
 
-    /// A run with no members has a sum of 0, which says nothing of the tallies. It is no census.
-    pub fn note(&mut self, report: &RunReport) {
+    /// The same, each with the first time that it was asked for here.
+    pub fn dated_alarms(&mut self, now: Timestamp) -> Vec<(String, Timestamp)> {
+        let since = |text: &String| self.alarms_since.get(text).copied().unwrap_or(now);
+        let dated = Vec::from_iter(self.alarms().iter().map(|it| (it.clone(), since(it))));
+        self.alarms_since = dated.iter().cloned().collect();
+        dated
+    }
+
+    fn note(&mut self, report: &RunReport) {
         match report.status {
             _ if report.decision().is_some() => self.aborted.retain(|&it| it > report.run),
             RunStatus::Aborted => _ = self.aborted.insert(report.run),
             _ => _ = self.aborted.remove(&report.run),
         }
-        if let Some((excluded, result)) = report.decision()
-            && let Ok(mut census) = Census::deserialize(result)
-            && census.count > 0
-        {
-            (census.run, census.started_at) = (report.run, report.started_at);
-            census.excluded = excluded.to_vec();
-            self.censuses.insert(report.run, census);
+    }
+
+    /// The last run to have ended at the station, unless that was so lately that its report is on its way.
+    pub fn last_run(&self, now: Timestamp) -> Option<Run> {
+        let is_fresh =
+            |at: Timestamp| (0..=RECORDING_S).contains(&(now.as_second() - at.as_second()));
+        match self.run_before.filter(|it| is_fresh(it.1)) {
+            Some((run, _)) => run,
+            None => self.status.as_ref()?.last_run,
         }
     }
 
-    /// The censuses of the present season, oldest first. A new one has none until a run has committed in it.
-    pub fn season(&self) -> impl DoubleEndedIterator<Item = &Census> {
-        let present = self.status.as_ref().map(|it| it.season);
-        let from = match &self.rows {
-            Some(rows) if rows.season.is_some() && rows.season < present => Run::MAX,
-            rows => rows.as_ref().and_then(|it| it.season_from).unwrap_or(0),
-        };
-        self.censuses.range(from..).map(|it| it.1)
+    /// A station whose store was put back has older ones.
+    fn take_rows(&mut self, rows: Rows) {
+        if self
+            .rows
+            .as_ref()
+            .is_none_or(|it| it.run <= rows.run && *it != rows)
+        {
+            let excess = (self.unrecorded_rows.len() + 1).saturating_sub(UNRECORDED_RUNS);
+            self.unrecorded_rows.drain(..excess);
+            self.unrecorded_rows.push(rows.clone());
+            self.rows = Some(rows);
+        }
     }
 
     /// The relays that are down, in the order to mend them, and then those that soon will be.
@@ -242,19 +263,24 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
                 }
             }
         }
-        let gist = |it: &Status| (it.last_run, it.epoch, it.clock.is_some(), it.alarms.clone());
+        let gist = |it: &Status| {
+            let epochs = (it.epoch, it.next_epoch.clone());
+            (it.last_run, epochs, it.clock.is_some(), it.alarms.clone())
+        };
         if has_news || gateway.view().status.as_ref().map(gist) != Some(gist(&status)) {
             let (roster, rows) = (station.roster()?, station.rows()?);
             let (fence, batteries) = (station.fence()?, station.batteries()?);
-            let mut view = gateway.view();
-            (view.status, view.roster) = (Some(status), roster);
-            // A station whose store was put back has older ones.
-            view.rows = view
-                .rows
-                .take()
-                .into_iter()
-                .chain(rows)
-                .max_by_key(|it| it.run);
+            let (map, mut view) = (station.map()?, gateway.view());
+            let before = view.status.as_ref().map(|it| it.last_run);
+            if before != Some(status.last_run) {
+                let was_watching = view.is_up(Part::Station) == Some(true);
+                view.run_before = before
+                    .filter(|_| was_watching)
+                    .map(|it| (it, Timestamp::now()));
+            }
+            (view.status, view.roster, view.map) = (Some(status), roster, map);
+            rows.into_iter().for_each(|it| view.take_rows(it));
+            // A station whose store was put back has an older one.
             view.fence = view
                 .fence
                 .take()
@@ -265,8 +291,9 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
             view.report(Part::Station, None);
             view.edition += 1;
             let last_word = json!([view.roster, view.rows, view.fence, view.batteries]);
+            let changes = [(LAST_WORD.into(), last_word), (MAP.into(), json!(view.map))];
             drop(view);
-            store.set(LAST_WORD, &last_word)?;
+            store.change(changes)?;
         }
         let mut view = gateway.view();
         let now = Timestamp::now();

@@ -12,6 +12,6 @@ mod roster;
 mod settings;
 
 pub use fault_socket::request_fault;
-pub use processes::die_with_launcher;
+pub use processes::{LAUNCHER, die_with_launcher};
 pub use roster::roster_of;
 pub use settings::ClusterSettings;

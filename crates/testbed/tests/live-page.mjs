@@ -69,6 +69,7 @@ await page.getByText(new RegExp(`Mend relay (${lost.join("|")}) first`)).waitFor
 await page.getByText("Floor is not served").waitFor();
 await page.locator("polygon.unserved").first().waitFor();
 await page.getByText("Also not running:").waitFor();
+await page.getByRole("cell", { name: "coordinator <img src=x>," }).first().waitFor();
 
 // What has not changed is not drawn again, or a click on it could be lost.
 const row = await page.locator("#runs tr").last().elementHandle();
@@ -105,7 +106,7 @@ const find = async (text) => {
   return page.getByLabel("Find a station").evaluate((it) => it.validationMessage);
 };
 assert.match(await find("7"), /station 1 or station 7/);
-for (const [text, id] of [["name:7", 1], ["#7", 7], ["Am\u00e9lie", 2]]) {
+for (const [text, id] of [["name:7", 1], ["#7", 7], ["Am\u00e9lie", 2], ["name:7", 1], ["aM\u00c9LIE", 2]]) {
   assert.equal(await find(text), "");
   await page.getByText(`Station ${id}:`, { exact: false }).and(page.locator("#chosen")).waitFor();
 }
@@ -265,39 +266,12 @@ await outcome(1, "count 8").waitFor();
 await outcome(5, "committed with no members").waitFor();
 await small.stop();
 
-// With no posts it claims nothing of hiding. The crew's page is not calm while its station is hung or dead.
+// With no posts it claims nothing of hiding.
 writeRows("small/faults.csv", ["at,until,kind,stations"]);
 writeRows("small/posts.csv", readFileSync("small/posts.csv", "utf8").split("\n").slice(0, 1));
 const camp = launch("small", samePort, { out: "camp-out" });
 await page.goto(await camp.says(/http:\S+\/(?=\n)/));
 await page.getByText("This scenario has no posts").waitFor();
-await camp.says(/run 0:/);
-const gateway = spawn(process.env.QUIET_MESH, ["gateway", "camp-out/fleet/station-0", "--listen", "127.0.0.1:0"], { stdio: ["ignore", "ignore", "pipe"] });
-process.on("exit", () => gateway.kill());
-let logged = "";
-gateway.stderr.on("data", (text) => (logged += text));
-while (!/http:\S+\/\s/.test(logged)) await once(gateway.stderr, "data", { signal: AbortSignal.timeout(60_000) });
-const crew = await browser.newPage({ viewport: { width: 360, height: 700 } });
-const crewSees = async (pattern) => {
-  for (let tries = 0; tries < 600; tries++, await crew.waitForTimeout(200)) {
-    await crew.goto(logged.match(/http:\S+\//)[0]);
-    const text = await crew.locator("body").innerText();
-    if (pattern.test(text)) return text;
-  }
-  assert.fail(`the crew's page never showed ${pattern}`);
-};
-for (const kind of ["pause", "crash"]) {
-  await crewSees(/None needs a visit[^]*Nobody, as of run \d+/);
-  run("fault", "camp-out", kind, "0");
-  const text = await crewSees(/The station has not answered for \d+ s/);
-  assert.doesNotMatch(text, /Nobody|None needs/);
-  assert.match(text, /Not known now\. Every rover was counted in run \d+/);
-  assert.ok(await crew.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "a phone scrolls sideways");
-  await crew.screenshot({ path: process.argv[2].replace(".png", "-crew.png"), fullPage: true });
-  run("fault", "camp-out", "heal");
-}
-await crew.close();
-gateway.kill();
 await camp.stop();
 
 // A cluster that ends in its first run has no outcome to show.

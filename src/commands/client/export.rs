@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use super::names::Names;
 use super::print;
+use crate::commands::terminal::as_text;
 
 const FIXED: [&str; 6] = [
     "station", "run", "status", "learned", "end_slot", "excluded",
@@ -145,14 +146,6 @@ pub(super) fn some_ids(all: &[StationId]) -> String {
 fn ids(ids: &[StationId]) -> String {
     let ids: Vec<String> = ids.iter().map(StationId::to_string).collect();
     ids.join(" ")
-}
-
-/// Keeps a spreadsheet from running text as a formula.
-fn as_text(text: &str) -> String {
-    match text.starts_with(['=', '+', '-', '@', '\t', '\r']) {
-        true => format!("'{text}"),
-        false => text.to_owned(),
-    }
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::cluster::ProcessOptions;
 use super::console::Console;
-use super::out;
+use super::{base_camp, out};
 use crate::commands::arguments::{DesignChoices, FenceChoice};
 use quiet_mesh_sim::player::Experiment;
 use quiet_mesh_testbed::ClusterSettings;
@@ -32,8 +32,11 @@ const DRIVE_M: f64 = 300.0;
 /// The demo's canyon.
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
-    /// How many rovers the canyon has. Its fence adds about one relay for every four
-    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u16).range(20..=10_000))]
+    /// Open base camp's console on a small fleet, with a run every 5 s, for an hour or until Ctrl-C
+    #[arg(long, conflicts_with = "json")]
+    console: bool,
+    /// How many rovers the canyon has. Its fence adds about one relay for every four. --console has 30
+    #[arg(long, value_name = "N", default_value_t = 800, default_value_if("console", "true", "30"), value_parser = clap::value_parser!(u16).range(20..=10_000))]
     stations: u16,
     /// The fence round it
     #[arg(long, default_value = "new")]
@@ -41,7 +44,7 @@ pub struct DemoOptions {
     #[command(flatten)]
     design: DesignChoices,
     /// How many censuses to run
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(Run).range(1..=1_000))]
+    #[arg(long, value_name = "N", default_value_t = 3, default_value_if("console", "true", "720"), value_parser = clap::value_parser!(Run).range(1..=1_000))]
     runs: Run,
     /// The source of the canyon, its inputs, its faults and its keys
     #[arg(long, value_name = "N", default_value_t = 1)]
@@ -58,10 +61,12 @@ pub struct DemoOptions {
 
 impl DemoOptions {
     pub(super) fn run(self, catalog: &Catalog, stop: &AtomicBool) -> Result<ExitCode> {
-        let mut scenario = self.canyon()?;
+        let (mut scenario, mut settings) = (self.canyon()?, ClusterSettings::from(self.processes));
+        if self.console {
+            base_camp::stage(&mut scenario, &mut settings);
+        }
         let algorithm = scenario.algorithm(catalog)?;
         let experiment = Experiment::new(scenario, algorithm, self.seed)?;
-        let settings = ClusterSettings::from(self.processes);
         settings.check(&experiment)?;
         let scratch;
         let out = match &self.out {
@@ -76,6 +81,13 @@ impl DemoOptions {
         experiment.scenario.save(&saved)?;
 
         let console = Console::introduce(&experiment, self.json)?;
+        let tap = TapOptions::default();
+        if self.console {
+            let play = || settings.play(&experiment, &saved, out, tap, &console, stop);
+            base_camp::serve_during(&experiment.scenario, &saved, out, play)?
+                .ensure_no_failure()?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let (drive, struck) = match self.fence {
             FenceChoice::None => (format!("up to {DRIVE_M} m"), "them"),
             _ => ("anywhere".to_owned(), "them and of the relays"),
@@ -85,7 +97,6 @@ impl DemoOptions {
              stopped; a killed rover is excluded until it has caught up",
             100.0 * STRUCK_SHARE
         ))?;
-        let tap = TapOptions::default();
         let report = settings.play(&experiment, &saved, out, tap, &console, stop)?;
         report.ensure_no_failure()?;
         ensure!(report.summary.runs == self.runs, "interrupted");

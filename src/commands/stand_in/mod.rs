@@ -1,5 +1,6 @@
 //! The commands that play a mesh without radios.
 
+mod base_camp;
 mod channel;
 mod cluster;
 mod console;

@@ -15,7 +15,7 @@ use quiet_mesh_client::{RunReport, Timestamp};
 use quiet_mesh_core::{Receipt, Stamp};
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use self::date::Dating;
 use crate::link::Link;
@@ -57,6 +57,7 @@ struct Session<'a> {
     overwritten: HashSet<String>,
     said_again_at: Option<Instant>,
     view_edition: Option<u64>,
+    console_at: Option<Instant>,
 }
 
 /// How far the topic `result` has come.
@@ -64,11 +65,6 @@ struct Session<'a> {
 struct Results {
     next: usize,
     newest: Option<RunReport>,
-}
-
-/// Tells a cursor into this archive from one that another fleet or store has left at the broker.
-fn digest(report: &RunReport) -> String {
-    blake3::hash(json!(report).to_string().as_bytes()).to_string()
 }
 
 /// Serves one connection, until it fails.
@@ -124,6 +120,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         overwritten: HashSet::new(),
         said_again_at: None,
         view_edition: None,
+        console_at: None,
     };
     session.link.await_answer()?;
     match (session.link.has_session, heard.is_some()) {
@@ -171,6 +168,7 @@ impl Session<'_> {
             let is_behind =
                 self.publish_fates()? | self.publish_results()? | self.publish_runs()?;
             self.publish_state()?;
+            self.publish_console()?;
             self.link.renew_online();
             self.link.retest()?;
             self.link.confirm()?;
@@ -192,7 +190,7 @@ impl Session<'_> {
 
     /// Subscribes to what it publishes, and learns how far the broker has the archive.
     fn greet(&mut self) -> Result<()> {
-        let own = ["cursor", "online", "fate", "alarms"].map(|it| self.topic(it));
+        let own = ["cursor", "online", "fate", "alarms", "console"].map(|it| self.topic(it));
         let shared = ["result", "rows", "fence"].map(|it| format!("{}/{it}", self.fleet));
         let [cursor, online, ..] = &own;
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
@@ -222,12 +220,7 @@ impl Session<'_> {
 
     /// How far a cursor says that the broker has the archive. One that is wrong or old costs only time.
     fn place_of_cursor(&self, cursor: &[u8]) -> Result<usize> {
-        let (next, last): (usize, String) = serde_json::from_slice(cursor).unwrap_or_default();
-        let ours = archive::read(&self.gateway.store, next.saturating_sub(1), 1)?;
-        Ok(if ours.first().map(digest) == Some(last) {
-            next
-        } else {
-            0
-        })
+        let cursor = serde_json::from_slice(cursor).unwrap_or_default();
+        archive::place(&self.gateway.store, cursor)
     }
 }

@@ -15,7 +15,7 @@ use quiet_mesh_client::{Run, RunReport, RunStatus, Timestamp};
 use rumqttc::QoS;
 use serde_json::{Value, json};
 
-use super::{Session, digest};
+use super::Session;
 use crate::archive;
 use crate::request::Request;
 use crate::view::Part;
@@ -26,6 +26,9 @@ const BATCH: usize = 64;
 
 /// If another gateway insists on its own word for a topic, the two take turns no faster than this.
 const SAY_AGAIN: Duration = Duration::from_secs(1);
+
+/// The console changes with the time too, so it is drawn this often.
+const REDRAW: Duration = Duration::from_secs(1);
 
 impl Session<'_> {
     /// Sees whether a message on a retained topic is behind this gateway's.
@@ -194,7 +197,10 @@ impl Session<'_> {
         self.next_run += reports.len();
         if self.link.has_all(&runs)? {
             self.said.remove(&self.topic("cursor"));
-            self.say(self.topic("cursor"), json!([self.next_run, digest(last)]))?;
+            self.say(
+                self.topic("cursor"),
+                json!(archive::cursor(self.next_run, last)),
+            )?;
         }
         topics.iter().for_each(|it| self.link.wire.unsubscribe(it));
         Ok(true)
@@ -238,6 +244,15 @@ impl Session<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn publish_console(&mut self) -> Result<()> {
+        if self.console_at.is_some_and(|it| it.elapsed() < REDRAW) {
+            return Ok(());
+        }
+        self.console_at = Some(Instant::now());
+        let console = self.gateway.console_for(self.gateway.shares_rovers)?;
+        self.say(self.topic("console"), json!(console))
     }
 
     /// Has the broker retain a `value`, unless this connection already has.

@@ -14,7 +14,7 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 20] = [
+pub(super) const ROUTES: [(&str, &str); 21] = [
     ("POST", "/v1/total"),
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
@@ -30,6 +30,7 @@ pub(super) const ROUTES: [(&str, &str); 20] = [
     ("GET", "/v1/status"),
     ("GET", "/v1/roster"),
     ("GET", "/v1/fence"),
+    ("GET", "/v1/map"),
     ("GET", "/v1/batteries"),
     ("GET", "/v1/rows"),
     ("POST", "/v1/reload"),
@@ -54,6 +55,7 @@ pub(super) enum Call {
     Status,
     Roster,
     Fence,
+    Map,
     Batteries,
     Rows,
     Reload,
@@ -152,6 +154,7 @@ impl Call {
             "/v1/status" => plain(Call::Status),
             "/v1/roster" => plain(Call::Roster),
             "/v1/fence" => plain(Call::Fence),
+            "/v1/map" => plain(Call::Map),
             "/v1/batteries" => plain(Call::Batteries),
             "/v1/rows" => plain(Call::Rows),
             "/v1/reload" => plain(Call::Reload),

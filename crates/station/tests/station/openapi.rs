@@ -132,6 +132,7 @@ fn every_kind_of_answer_fits_the_description() {
     }
     api.ask(&site, 4, "GET /v1/status", "", 200);
     api.ask(&site, 0, "GET /v1/fence", "", 404);
+    api.ask(&site, 0, "GET /v1/map", "", 200);
     let scenario = quiet_mesh_scenario::generate::fenced_canyon(4, 1_000.0, 1);
     let upkeep = scenario
         .layout()

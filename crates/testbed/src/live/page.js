@@ -72,7 +72,10 @@ function meant(text) {
   const marked = text.match(/^(?:#|id:)(\d+)$/)?.[1];
   const id = marked ?? text.match(/^\d+$/)?.[0];
   const name = marked ? undefined : text.replace(/^name:/, "");
-  return [...fleet.roles.keys()].filter((it) => it === Number(id) || (name && fleet.names[it]?.normalize() === name));
+  const among = (fold) => [...fleet.roles.keys()].filter((it) => it === Number(id) || (name && fold(fleet.names[it]?.normalize() ?? "") === fold(name)));
+  // Beyond that rule, the case matters only between two names.
+  const exact = among((it) => it);
+  return exact.length ? exact : among((it) => it.toLowerCase());
 }
 
 function choose(id) {
@@ -185,12 +188,14 @@ function showFence({ fence, unheard, runs }) {
 }
 
 function showRuns({ runs }) {
-  const brief = (value) => (value.length > LISTED ? `${value.length} in all` : value.join(" ") || "none");
+  const brief = (value) => (value.length > LISTED ? `${value.length} in all` : value.join(value.some((it) => /\D/.test(it)) ? "; " : " ") || "none");
+  const name = (id) => fleet.names[id] ?? `${id}`;
   const text = (value) => (Array.isArray(value) ? brief(value.map((it) => JSON.stringify(it))) : JSON.stringify(value));
   // A run cannot tell a relay that is down from one behind a break.
   const word = (key) => (key === "relays_down" ? "relays not heard" : key);
+  const told = (key, it) => (key === "coordinator" && it !== null ? name(it) : key === "relays_down" ? brief(it.map(name)) : text(it));
   const result = (value) =>
-    value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${word(key)} ${text(it)}`).join(", ") : text(value);
+    value?.constructor === Object ? Object.entries(value).map(([key, it]) => `${word(key)} ${told(key, it)}`).join(", ") : text(value);
   const outcome = (run) => {
     if (!run.committed) return run.aborted ? "aborted" : "no answer";
     return run.excluded.length === run.committed + run.aborted + run.silent ? "committed with no members" : result(run.result);
@@ -201,7 +206,7 @@ function showRuns({ runs }) {
     run.committed,
     run.aborted,
     run.silent,
-    run.committed ? brief(run.excluded) : "",
+    run.committed ? brief(run.excluded.map(name)) : "",
   ];
   const line = (run) => {
     const title = run.committed ? JSON.stringify({ result: run.result, excluded: run.excluded }, null, 1).replace(/\s+/g, " ") : "";

@@ -18,7 +18,7 @@ use quiet_mesh_sim::player::ProcessUsage;
 const GRACE: Duration = Duration::from_secs(10);
 
 /// Gives a child the id of the process that started it.
-const LAUNCHER: &str = "QUIET_MESH_LAUNCHER";
+pub const LAUNCHER: &str = "QUIET_MESH_LAUNCHER";
 
 /// If a cluster has started this process, has the kernel kill it when that ends. Call it first of all.
 pub fn die_with_launcher() -> io::Result<()> {

@@ -30,7 +30,7 @@ use crate::layout::{FLEET, LOGS};
 use crate::settings::ClusterSettings;
 use air::Air;
 use child::Exit;
-pub use child::die_with_launcher;
+pub use child::{LAUNCHER, die_with_launcher};
 pub(crate) use exchanges::ask_all;
 pub(crate) use load::Load;
 use program::Program;

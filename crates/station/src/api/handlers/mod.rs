@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_client::{FenceReport, Status};
+use quiet_mesh_client::{FenceReport, FixedStation, FleetMap, Status};
 use quiet_mesh_core::{Ack, Event, Run, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -116,6 +116,7 @@ impl Handlers {
                 Ok(Response::json(&status::roster(&self.folder, &identity)))
             }
             Call::Fence => self.fence(),
+            Call::Map => Ok(Response::json(&self.map())),
             Call::Batteries => {
                 let levels = self.batteries.borrow().of_fence(&self.shared.lock());
                 Ok(Response::json(&levels))
@@ -163,6 +164,20 @@ impl Handlers {
 
     fn check_store(&self) -> Result<(), Failure> {
         (self.shared.store.condemned()).map_or(Ok(()), |it| Err(Cause::NotSaved.because(it)))
+    }
+
+    fn map(&self) -> FleetMap {
+        let identity = self.shared.lock().identity.clone();
+        let layout = identity.fleet.fence();
+        let stations = layout.iter().flat_map(|it| &it.fence().stations);
+        let fence = stations.map(|it| FixedStation {
+            station: it.id,
+            place: it.place(),
+        });
+        FleetMap {
+            origin: identity.card.roster.origin,
+            fence: fence.collect(),
+        }
     }
 
     fn fence(&self) -> Answer {

@@ -1,0 +1,270 @@
+//! Draws the console from what the station last said, and from the history.
+
+use std::collections::{BTreeMap, HashSet};
+
+use quiet_mesh_client::{Run, StationId, Timestamp};
+use quiet_mesh_core::{Place, Role};
+use quiet_mesh_scenario::Located;
+
+use super::findings::{
+    Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Message, Position, Relay,
+    Rover, SILENT_AFTER_S, Tallies,
+};
+use super::missing::absence;
+use super::setting::Setting;
+use crate::view::{Part, View};
+
+const MESSAGES: usize = 20;
+
+/// How a station's alarm goes on to name a command for what the console shows.
+const POINTER: &str = ": `quiet-mesh status` says which";
+
+struct Present<'a> {
+    view: &'a View,
+    setting: &'a Setting,
+    /// The last run to have ended, unless the station may not know.
+    last_run: Option<Run>,
+}
+
+/// All but the orders.
+pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Console {
+    let (alarms, view) = (view.dated_alarms(now), &*view);
+    let (status, summary) = (view.status.as_ref(), &view.summary);
+    let (blindness, last) = (blindness(view, now), summary.timeline.decided.last());
+    let last_run = view.last_run(now).max(last.map(|it| it.moment.run));
+    let present = Present {
+        view,
+        setting,
+        last_run: last_run.filter(|_| blindness.is_none()),
+    };
+    let today = setting.zone.to_datetime(now).date();
+    let season = (status.map(|it| it.season)).max(view.rows.as_ref().and_then(|it| it.season));
+    let census = (summary.timeline.decided.iter().rfind(|it| it.has_members()))
+        .filter(|it| season.is_none() || it.season >= season);
+    // Runs with no members change no tally.
+    let unchanged_until = |run| match census.is_some_and(|it| it.moment.run == run) {
+        true => last
+            .filter(|it| it.is_linked)
+            .map_or(run, |it| it.moment.run),
+        false => run,
+    };
+    let finds = (summary.finds.as_ref()).filter(|it| season.is_none() || it.season >= season);
+    let mut rovers = present.rovers();
+    for (rover, finds) in rovers.iter_mut().zip(finds.iter().cycle()) {
+        let id = usize::from(rover.station);
+        rover.tally = finds.tallies.get(id).copied().flatten();
+        rover.today =
+            (finds.of_day.get(id).copied().flatten()).filter(|_| finds.day == Some(today));
+    }
+    let count = |it| {
+        rovers
+            .iter()
+            .filter(|rover| rover.is_counted == Some(it))
+            .count()
+    };
+    let (counted, missing) = (count(true), count(false));
+    let is_silent = blindness.as_ref().is_some_and(|it| it.cause == "silent");
+    let alarm = |(text, since): (String, Timestamp)| Alarm {
+        since,
+        is_current: !is_silent || status.is_none_or(|it| !it.alarms.contains(&text)),
+        text: text.split(POINTER).next().unwrap_or_default().to_owned(),
+    };
+    Console {
+        station: status.map(|it| it.station),
+        last_run,
+        time_zone: setting.zone.iana_name().map(str::to_owned),
+        today,
+        doubt: blindness.or_else(|| present.lack_of_results()),
+        alarms: alarms.into_iter().map(alarm).collect(),
+        change: (status.and_then(|it| it.next_epoch.as_ref())).map(|it| Change {
+            epoch: it.epoch,
+            lacking: it.lacking.clone(),
+        }),
+        census: census.and_then(|it| {
+            Some(present.find(it.moment.run, unchanged_until(it.moment.run), it.census?))
+        }),
+        days: summary.days.clone(),
+        attendance: last.map(|it| {
+            present.find(
+                it.moment.run,
+                it.moment.run,
+                Attendance { counted, missing },
+            )
+        }),
+        tallies: finds.map(|it| {
+            let (run, is_today_exact) = (it.moment.run, it.is_day_exact);
+            present.find(run, unchanged_until(run), Tallies { is_today_exact })
+        }),
+        rovers,
+        retired: Vec::from_iter(
+            view.roster
+                .iter()
+                .filter(|it| it.role == Role::Retired)
+                .cloned(),
+        ),
+        fence: present.fence(),
+        relays: present.relays(),
+        has_orders: status.is_some_and(|it| it.algorithm.contains("orders")),
+        orders: Vec::new(),
+        messages: present.messages(),
+    }
+}
+
+/// Why the station may not know of the latest runs.
+fn blindness(view: &View, now: Timestamp) -> Option<Doubt> {
+    // A time that lies ahead is from before a step of this machine's clock.
+    let is_recent = |at: Timestamp| (now.as_second() - at.as_second()).abs() <= SILENT_AFTER_S;
+    let answers =
+        view.answered_at.is_some_and(is_recent) && view.is_up(Part::Station) == Some(true);
+    let (cause, trouble, since) = match view.status.as_ref().filter(|_| answers) {
+        None => ("silent", "does not answer", view.answered_at),
+        Some(it) if it.clock.is_none() || view.is_run_overdue => ("no-clock", "has no clock", None),
+        Some(_) => return None,
+    };
+    let text = format!("Base camp's station {trouble}, so what has happened since is not known");
+    Some(Doubt::new(cause, text, since))
+}
+
+impl Present<'_> {
+    /// What a `run` has `found`, which is known to hold until a run that may be later.
+    fn find<T>(&self, run: Run, holds_until: Run, found: T) -> Finding<T> {
+        Finding {
+            moment: self.view.summary.timeline.moment(run),
+            is_current: self.last_run.is_some_and(|last| last <= holds_until),
+            found,
+        }
+    }
+
+    fn lack_of_results(&self) -> Option<Doubt> {
+        let (timeline, last_run) = (&self.view.summary.timeline, self.last_run?);
+        let last = timeline.decided.last().map(|it| it.moment);
+        let since = (timeline.undecided.iter())
+            .filter(|it| Some(it.0.run) > last.map(|it| it.run) && it.0.run <= last_run);
+        let text = match since
+            .rev()
+            .find_map(|it| it.1.as_ref().map(|why| (it.0.run, why)))
+        {
+            _ if last.is_some_and(|it| it.run == last_run) => return None,
+            Some((run, why)) => {
+                format!("Run {last_run} has no result here. Run {run} aborted with `{why}`")
+            }
+            None => format!("Run {last_run} has no result here"),
+        };
+        Some(Doubt::new("no-result", text, last.and_then(|it| it.at)))
+    }
+
+    fn position(&self, kind: &str, at: Option<Timestamp>, place: Place) -> Position {
+        let origin = self.view.map.origin.or(self.setting.origin);
+        // A centimetre is finer than any survey.
+        let round = |it: f64, steps: f64| (it * steps).round() / steps;
+        let Located { lat, lon, .. } = Located::new(place, origin);
+        Position {
+            kind: kind.to_owned(),
+            at,
+            x_m: round(place.x_m, 1e2),
+            y_m: round(place.y_m, 1e2),
+            lat: lat.map(|it| round(it, 1e7)),
+            lon: lon.map(|it| round(it, 1e7)),
+        }
+    }
+
+    /// All but their samples.
+    fn rovers(&self) -> Vec<Rover> {
+        let (view, setting) = (self.view, self.setting);
+        let (departures, last) = (
+            &view.summary.departures,
+            view.summary.timeline.decided.last(),
+        );
+        let mut leavers = BTreeMap::<Run, usize>::new();
+        (departures.values()).for_each(|it| *leavers.entry(it.since.run).or_default() += 1);
+        let roster = Vec::from_iter(view.roster.iter().filter(|it| it.role == Role::Rover));
+        // A run neither counts nor excludes a rover that has been added since, and has no row for it.
+        let rows = (view.rows.as_ref()).filter(|it| Some(it.run) == last.map(|it| it.moment.run));
+        let has_row =
+            |id| rows.is_none_or(|it| it.rows.binary_search_by_key(&id, |it| it.station).is_ok());
+        let parked = BTreeMap::from_iter(view.map.fence.iter().map(|it| (it.station, it.place)));
+        let position = |id: StationId| match parked.get(&id) {
+            Some(&place) => Some(self.position("fence", None, place)),
+            None => Some(self.position("planned", setting.planned_at, *setting.starts.get(&id)?)),
+        };
+        let mut rovers = Vec::from_iter(roster.iter().map(|entry| {
+            let (station, departure) = (entry.station, departures.get(&entry.station));
+            Rover {
+                station,
+                name: entry.name.clone(),
+                is_counted: (last.filter(|_| departure.is_some() || has_row(station)))
+                    .map(|_| departure.is_none()),
+                absence: departure.map(|it| {
+                    absence(
+                        view,
+                        (station, it),
+                        leavers[&it.since.run] - 1,
+                        roster.len(),
+                    )
+                }),
+                position: position(station),
+                tally: None,
+                today: None,
+            }
+        }));
+        rovers.sort_by_key(|it| it.absence.as_ref().map_or(Run::MAX, |it| it.since.run));
+        rovers
+    }
+
+    fn fence(&self) -> Option<Finding<Fence>> {
+        let report = self.view.fence.as_ref()?;
+        let (upkeep, place) = (&report.upkeep, |it| self.position("fence", None, it));
+        let fence = Fence {
+            relays: upkeep.relays,
+            heard: upkeep.relays - upkeep.down.len() - upkeep.cut_off.len(),
+            unserved: upkeep
+                .unserved
+                .iter()
+                .map(|it| it.ends.map(place))
+                .collect(),
+        };
+        Some(self.find(report.run, report.run, fence))
+    }
+
+    fn relays(&self) -> Vec<Relay> {
+        let (view, visits) = (self.view, self.view.visits());
+        let rank = |id| visits.iter().position(|it| it.station == id);
+        let mut relays = Vec::from_iter(view.map.fence.iter().map(|fixed| {
+            let station = fixed.station;
+            let state = match view.fence.as_ref().map(|it| &it.upkeep) {
+                None => "unknown",
+                Some(it) if it.down.iter().any(|it| it.station == station) => "down",
+                Some(it) if it.cut_off.contains(&station) => "cut-off",
+                Some(_) => "heard",
+            };
+            let battery = view.batteries.iter().find(|it| it.station == station);
+            Relay {
+                station,
+                name: view.name(station),
+                position: self.position("fence", None, fixed.place),
+                state: state.to_owned(),
+                battery: battery.map(|it| Charge {
+                    percent: it.percent,
+                    is_low: it.is_low(),
+                    moment: view.summary.timeline.moment(it.run),
+                }),
+                visit: rank(station).map(|it| visits[it].why.clone()),
+            }
+        }));
+        relays.sort_by_cached_key(|it| (rank(it.station).unwrap_or(usize::MAX), it.station));
+        relays
+    }
+
+    /// Several runs can carry one.
+    fn messages(&self) -> Vec<Message> {
+        let (timeline, mut seen) = (&self.view.summary.timeline, HashSet::new());
+        let carried = (timeline.decided.iter().rev()).flat_map(|it| it.inbox.iter().rev());
+        let once = carried.filter(|it| seen.insert((it.from, it.id, &it.text)));
+        let message = once.take(MESSAGES).map(|it| Message {
+            from: it.from,
+            text: it.text.clone(),
+            given: timeline.moment(it.given.unwrap_or(it.run)),
+        });
+        message.collect()
+    }
+}

@@ -1,0 +1,241 @@
+//! The console's findings. They hold times and no ages, so they change only with the fleet.
+//!
+//! Invariant: nothing that a run found leaves here without that run, and without saying whether it is current.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use jiff::civil::Date;
+use quiet_mesh_client::{RosterEntry, Run, StationId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Census, Day, History, Moment};
+
+/// Its name among the history's notes.
+pub(crate) const NOTE: &str = "console";
+
+/// The gateway asks its station every second, and looks at the console twice as often.
+pub(super) const SILENT_AFTER_S: i64 = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Console {
+    /// The rover at base camp.
+    pub station: Option<StationId>,
+    pub last_run: Option<Run>,
+    /// The zone of its days, if that has a name.
+    pub time_zone: Option<String>,
+    pub today: Date,
+    /// Why the findings are not current.
+    pub doubt: Option<Doubt>,
+    pub alarms: Vec<Alarm>,
+    pub change: Option<Change>,
+    /// The last of this season that had members.
+    pub census: Option<Finding<Census>>,
+    pub days: Vec<Day>,
+    /// The run that each rover's `absence` is as of.
+    pub attendance: Option<Finding<Attendance>>,
+    /// The run that each rover's `tally` and `today` are as of.
+    pub tallies: Option<Finding<Tallies>>,
+    /// Those that have been missing longest come first.
+    pub rovers: Vec<Rover>,
+    /// The stations that have left the fleet. The history may have their samples.
+    pub retired: Vec<RosterEntry>,
+    /// The run that each relay's `state` is as of.
+    pub fence: Option<Finding<Fence>>,
+    /// Those to visit come first, the most urgent first.
+    pub relays: Vec<Relay>,
+    /// Whether the fleet carries orders.
+    pub has_orders: bool,
+    /// The last that were sent from the console, and the last that have come for base camp. The newest is first.
+    pub orders: Vec<Order>,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding<T> {
+    #[serde(flatten)]
+    pub moment: Moment,
+    /// Whether the station is known to have seen no later run end.
+    pub is_current: bool,
+    #[serde(flatten)]
+    pub found: T,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// `no-gateway`, `silent`, `no-clock` or `no-result`.
+    pub cause: String,
+    pub text: String,
+    pub since: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    pub text: String,
+    /// When this start of the gateway first saw it.
+    pub since: Timestamp,
+    /// Otherwise it is from a station that has since fallen silent.
+    pub is_current: bool,
+}
+
+/// A change of the fleet that the station holds, and that is not yet in force.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub epoch: u32,
+    /// The stations that are not known to have it, if it goes over the air.
+    pub lacking: Option<Vec<StationId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attendance {
+    pub counted: usize,
+    pub missing: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tallies {
+    /// Otherwise rows are missing from around midnight, so that `today` may have earlier samples.
+    pub is_today_exact: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rover {
+    pub station: StationId,
+    pub name: Option<String>,
+    /// None if no run that is known here has had it on its roster.
+    pub is_counted: Option<bool>,
+    pub absence: Option<Absence>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
+    /// Its samples of this season, and of today.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tally: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub today: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Absence {
+    pub since: Moment,
+    /// If that is not known, it may have left before `since`.
+    pub last_counted: Option<Moment>,
+    /// What the runs hint at, and the same in words. None of it is sure.
+    pub cause: String,
+    pub why: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// `fence` for a place in the fence that is in force, or `planned` for where the scenario starts a rover.
+    pub kind: String,
+    /// When the scenario's file was written. A place in the fence holds until a change.
+    pub at: Option<Timestamp>,
+    pub x_m: f64,
+    pub y_m: f64,
+    /// If the fleet was planned in degrees.
+    pub lat: Option<f64>,
+    pub lon: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fence {
+    pub relays: usize,
+    pub heard: usize,
+    /// The ends of each stretch of floor on which no rover is invited.
+    pub unserved: Vec<[Position; 2]>,
+}
+
+/// A relay, or a rover that is parked in a relay's place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    pub station: StationId,
+    pub name: Option<String>,
+    pub position: Position,
+    /// `heard`, `down`, `cut-off` if it is unheard and may only lie behind a break, or `unknown`.
+    pub state: String,
+    pub battery: Option<Charge>,
+    /// Why it needs the crew.
+    pub visit: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charge {
+    pub percent: u8,
+    pub is_low: bool,
+    #[serde(flatten)]
+    pub moment: Moment,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub key: String,
+    pub sent_at: Timestamp,
+    pub to: Option<StationId>,
+    pub text: String,
+    /// As at the topic `fate`.
+    pub fate: String,
+    /// The run that carried it.
+    pub carried: Option<Moment>,
+    /// Why it was refused, or how many rovers have not confirmed it.
+    pub detail: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    pub from: StationId,
+    pub text: String,
+    /// The first run that could have carried it.
+    pub given: Moment,
+}
+
+/// The file beside a history whose time says when its gateway last found the saved console right.
+pub(crate) fn heartbeat(history: &History) -> PathBuf {
+    history.path().with_added_extension("alive")
+}
+
+impl Doubt {
+    pub(super) fn new(cause: &str, text: impl Into<String>, since: Option<Timestamp>) -> Self {
+        let (cause, text) = (cause.to_owned(), text.into());
+        Doubt { cause, text, since }
+    }
+}
+
+impl Console {
+    /// The last that a gateway saved in its `history`. None of it is current unless that gateway is at work `now`.
+    pub fn saved(history: &History, now: Timestamp) -> Result<Self> {
+        let beat = heartbeat(history).metadata().and_then(|it| it.modified());
+        let beat = beat.ok().and_then(|it| Timestamp::try_from(it).ok());
+        let mut console: Console =
+            (history.note(NOTE)?).context("the gateway has yet to hear from its station")?;
+        if beat.is_none_or(|it| (now.as_second() - it.as_second()).abs() > SILENT_AFTER_S) {
+            let text = "No gateway keeps this history up, so what has happened since is not known";
+            console.doubt = Some(Doubt::new("no-gateway", text, beat));
+            let flags = [
+                console.census.as_mut().map(|it| &mut it.is_current),
+                console.attendance.as_mut().map(|it| &mut it.is_current),
+                console.tallies.as_mut().map(|it| &mut it.is_current),
+                console.fence.as_mut().map(|it| &mut it.is_current),
+            ];
+            let alarms = console.alarms.iter_mut().map(|it| &mut it.is_current);
+            (flags.into_iter().flatten().chain(alarms)).for_each(|it| *it = false);
+        }
+        Ok(console)
+    }
+
+    /// Leaves out what the mesh hides best: each rover's samples, and where it is.
+    pub(crate) fn without_secrets(mut self) -> Self {
+        self.tallies = None;
+        for rover in &mut self.rovers {
+            (rover.tally, rover.today) = (None, None);
+            rover.position.take_if(|it| it.kind != "fence");
+        }
+        self
+    }
+
+    /// What the fleet has found today, if any census is of today.
+    pub(crate) fn found_today(&self) -> Option<i64> {
+        let today = self.days.iter().filter(|it| it.day == Some(self.today));
+        today.filter_map(|it| it.found).reduce(|a, b| a + b)
+    }
+}

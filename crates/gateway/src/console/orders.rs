@@ -1,0 +1,66 @@
+//! The orders that are sent from the console. Each is a request like one from the broker, so it outlasts the
+//! gateway and the rover's disk.
+
+use anyhow::Result;
+use quiet_mesh_client::Timestamp;
+use quiet_mesh_core::Receipt;
+use serde_json::Value;
+
+use super::findings::Order;
+use crate::Gateway;
+use crate::intake::{Batch, Origin};
+use crate::request::{Body, Kind, Request};
+
+/// The name in the store of the keys that the console lists, each with its time, newest first.
+const SENT: &str = "console-orders";
+const LISTED: usize = 20;
+
+type Sent = Vec<(String, Timestamp)>;
+
+/// Takes a `message` as the topic `order` does. Returns its first answer, once it is on the disk.
+pub(crate) fn send(gateway: &Gateway, message: &[u8]) -> Result<Value> {
+    let _turn = gateway.ordering.lock().expect("a panic ends the gateway");
+    gateway.ask_the_time()?;
+    let (fleet, _) = gateway.rover()?.unwrap_or_default();
+    let now = gateway.dates().latest().map(Receipt::since);
+    let mut batch = Batch::new(fleet, now.unwrap_or_default(), *gateway.reading());
+    let (requests, keys) = (&gateway.requests, &gateway.keys);
+    batch.add((Kind::Order, message), Origin::default(), requests, keys)?;
+    if let Some(request) = batch.new.first() {
+        let mut sent: Sent = gateway.store.get(SENT)?.unwrap_or_default();
+        sent.retain(|it| it.0 != request.key);
+        sent.insert(0, (request.key.clone(), Timestamp::now()));
+        sent.truncate(LISTED);
+        gateway.store.set(SENT, &sent)?;
+        batch.answers.push(request.answer());
+    }
+    requests.take(batch.new)?;
+    let answer = batch.answers.remove(0).within(usize::MAX);
+    Ok(serde_json::from_str(&answer)?)
+}
+
+pub(crate) fn list(gateway: &Gateway) -> Result<Vec<Order>> {
+    let mut orders = Vec::new();
+    for (key, sent_at) in gateway.store.get::<Sent>(SENT)?.unwrap_or_default() {
+        let Some(Request {
+            body: Body::Order(order),
+            news,
+            ..
+        }) = gateway.requests.find(Kind::Order, &key)?
+        else {
+            continue;
+        };
+        let unconfirmed = news["unconfirmed"].as_u64().filter(|&it| it > 0);
+        let detail = unconfirmed.map(|it| format!("{it} of the rovers did not confirm it"));
+        orders.push(Order {
+            key,
+            sent_at,
+            to: order.to,
+            text: order.text,
+            fate: news["fate"].as_str().unwrap_or_default().to_owned(),
+            carried: (news["run"].as_u64()).map(|it| gateway.view().summary.timeline.moment(it)),
+            detail: news["message"].as_str().map(str::to_owned).or(detail),
+        });
+    }
+    Ok(orders)
+}

@@ -1,0 +1,216 @@
+use jiff::tz::{TimeZone, offset};
+use quiet_mesh_client::{Rows, RunReport, Timestamp};
+use serde_json::{Value, from_value, json};
+
+use super::{Console, Setting, draw, render};
+use crate::history::{History, Period, Summary};
+use crate::view::{Part, View};
+
+/// Run 0 starts at 22:00 in camp, and another every hour, so run 2 is the first of a day.
+fn start(run: u64) -> Timestamp {
+    let first: Timestamp = "2027-01-10T22:00:00-07:00".parse().unwrap();
+    first + jiff::SignedDuration::from_hours(run as i64)
+}
+
+/// Six rovers, of which rover 1 finds 10 samples before each run.
+struct Camp {
+    history: History,
+    view: View,
+    setting: Setting,
+    folder: tempfile::TempDir,
+}
+
+impl Camp {
+    fn new() -> Self {
+        let (folder, mut view) = (tempfile::tempdir().unwrap(), View::default());
+        let rover =
+            |id| from_value(json!({"station": id, "role": "rover", "name": "<b>{{ 6 * 7 }}"}));
+        view.roster = (0..6).map(|id| rover(id).unwrap()).collect();
+        Camp {
+            history: History::create(&folder.path().join("history")).unwrap(),
+            view,
+            setting: Setting::new(TimeZone::fixed(offset(-7))),
+            folder,
+        }
+    }
+
+    fn report(&self, run: u64, mut report: Value) {
+        (report["station"], report["run"]) = (json!(0), json!(run));
+        let report: RunReport = from_value(report).unwrap();
+        self.history.add_report(&report).unwrap();
+    }
+
+    fn commit(&self, run: u64, excluded: &[u16], tally: u64) {
+        let (count, follows) = (6 - excluded.len(), run.checked_sub(1));
+        let result = json!({"count": count, "sum": tally, "season_sum": tally, "follows": follows, "relays_down": excluded.first().map(|_| [9])});
+        self.report(run, json!({"status": "committed", "started_at": start(run), "excluded": excluded, "result": result}));
+    }
+
+    fn rows(&self, run: u64, (season, from): (u32, u64), tally: u64) {
+        let rows = json!([{"station": 1, "counted": {"tally": tally}}]);
+        let rows = json!({"run": run, "season": season, "season_from": from, "rows": rows});
+        self.history
+            .add_rows(&from_value::<Rows>(rows).unwrap())
+            .unwrap();
+    }
+
+    /// The console so many seconds after the station answered, which was just after the `last_run`.
+    fn console(&mut self, last_run: u64, season: u32, seconds: i64) -> Console {
+        let status = json!({
+            "station": 0, "role": "rover", "epoch": season, "season": season, "algorithm": "census", "rovers": 6, "quorum": 2,
+            "slots_per_run": 9, "radio": "attached", "clock": {"run": last_run, "slot": 9}, "last_run": last_run, "recovering": false,
+            "disk_failing": false, "input": [], "progress": quiet_mesh_client::RunProgress::default(), "alarms": [],
+        });
+        (self.view.status, self.view.answered_at) =
+            (from_value(status).ok(), Some(start(last_run)));
+        self.view.report(Part::Station, None);
+        self.view.summary = Summary::load(&self.history, &self.setting.zone).unwrap();
+        let now = start(last_run) + jiff::SignedDuration::from_secs(seconds);
+        draw(&mut self.view, &self.setting, now)
+    }
+
+    fn page(&self, console: &Console) -> String {
+        render::page(console, &self.setting, [true; 2], start(0)).unwrap()
+    }
+
+    /// Each day's first run, what was found, and whether that is exact.
+    fn days(&self, needs_rows: bool) -> Vec<(u64, Option<i64>, bool)> {
+        let timeline = Summary::load(&self.history, &self.setting.zone)
+            .unwrap()
+            .timeline;
+        let spans = timeline.spans(Period::Day, [None; 2], needs_rows);
+        Vec::from_iter(
+            spans
+                .iter()
+                .map(|it| (it.runs[0].moment.run, it.found(), it.is_exact)),
+        )
+    }
+}
+
+#[test]
+fn all_is_called_well_only_while_the_last_run_is_known_to_be_the_latest() {
+    let camp = &mut Camp::new();
+    camp.commit(0, &[], 10);
+    let calm = camp.console(0, 0, 0);
+    assert!(calm.doubt.is_none() && camp.page(&calm).contains("Nobody"));
+    assert!(
+        !camp.page(&calm).contains("<b>{{") && camp.page(&calm).contains("&lt;b&gt;{{ 6 * 7 }}")
+    );
+    let mut troubles = vec![
+        (camp.console(0, 0, 600), "does not answer"),
+        (camp.console(1, 0, 0), "Run 1 has no result"),
+    ];
+    let abort = json!({"reason": "too-few-votes", "rovers_needed": 2});
+    camp.report(1, json!({"status": "aborted", "abort": abort}));
+    troubles.push((camp.console(1, 0, 0), "aborted with <code>too-few-votes"));
+    camp.view.is_run_overdue = true;
+    troubles.push((camp.console(0, 0, 0), "has no clock"));
+    camp.view.is_run_overdue = false;
+    camp.console(0, 0, 0);
+    camp.view.status.as_mut().unwrap().clock = None;
+    troubles.push((
+        draw(&mut camp.view, &camp.setting, start(0)),
+        "has no clock",
+    ));
+    camp.view.report(Part::Station, Some("gone".into()));
+    troubles.push((
+        draw(&mut camp.view, &camp.setting, start(0)),
+        "does not answer",
+    ));
+    for (console, told) in troubles {
+        let page = camp.page(&console);
+        assert!(
+            page.contains(told) && page.contains("Not known now") && !page.contains("Nobody"),
+            "{told}"
+        );
+        assert!(!console.census.unwrap().is_current);
+    }
+}
+
+#[test]
+fn an_absence_outlasts_its_season_and_a_run_with_no_members_and_a_total_does_not() {
+    let camp = &mut Camp::new();
+    let absences = |it: Console| {
+        let all = it.rovers.into_iter().filter_map(|it| it.absence);
+        Vec::from_iter(all.map(|it| {
+            format!(
+                "{} {} {}",
+                it.since.run,
+                it.last_counted.is_some(),
+                it.cause
+            )
+        }))
+    };
+    camp.commit(0, &[], 77);
+    camp.commit(1, &[2], 77);
+    assert_eq!(absences(camp.console(1, 0, 0)), ["1 true one-run"]);
+    let fence =
+        json!({"run": 1, "relays": 4, "down": [], "cut_off": [9], "unserved": [], "weak": []});
+    camp.view.fence = from_value(fence).ok();
+    assert_eq!(absences(camp.console(1, 0, 0)), ["1 true fence"]);
+    camp.view.fence = None;
+    camp.commit(2, &[0, 1, 2, 3, 4, 5], 0);
+    let night = camp.console(2, 0, 0);
+    assert!(
+        night
+            .census
+            .as_ref()
+            .is_some_and(|it| it.is_current && it.found.total() == 77)
+    );
+    assert_eq!(absences(night)[..2], ["1 true unknown", "2 true crowd"]);
+    assert_eq!(camp.console(3, 1, 0).census, None);
+    camp.commit(4, &[2, 3], 1);
+    camp.commit(6, &[1, 2], 5);
+    camp.rows(6, (1, 3), 5);
+    let console = camp.console(6, 1, 0);
+    assert_eq!(console.census.as_ref().unwrap().found.total(), 5);
+    assert_eq!(absences(console), ["1 true unknown", "6 false unknown"]);
+}
+
+#[test]
+fn a_day_is_exact_only_if_the_runs_at_its_edges_are_known_and_a_backup_fills_the_gaps() {
+    let (camp, spare) = (Camp::new(), Camp::new());
+    let learned = json!({"excluded": [], "result": {"count": 6, "sum": 30, "follows": 1}});
+    for run in 0..80 {
+        match run {
+            2 => camp.report(run, json!({"status": "no-record", "learned": learned})),
+            25 => spare.commit(run, &[], 10 * run + 10),
+            _ => camp.commit(run, &[], 10 * run + 10),
+        }
+        [&camp, &spare][usize::from([25, 49].contains(&run))].rows(run, (0, 0), 10 * run + 10);
+    }
+    let days = |found: [i64; 5], exact: [u8; 5]| {
+        Vec::from_iter((0..5).map(|it| ([0, 2, 26, 50, 74][it], Some(found[it]), exact[it] == 1)))
+    };
+    assert_eq!(
+        camp.days(false),
+        days([20, 230, 250, 240, 60], [1, 0, 0, 1, 1])
+    );
+    assert_eq!(
+        camp.days(true),
+        days([20, 230, 240, 250, 60], [1, 0, 0, 0, 1])
+    );
+    let backup = camp.folder.path().join("backup");
+    for it in [&camp, &spare] {
+        it.history.claim("ours").unwrap();
+        it.history.merge_into(&backup, true).unwrap();
+    }
+    assert_eq!(
+        History::open(&backup)
+            .unwrap()
+            .merge_into(spare.history.path(), false)
+            .unwrap(),
+        80
+    );
+    assert_eq!(spare.days(true), days([20, 240, 240, 240, 60], [1; 5]));
+    let rival = Camp::new();
+    rival.history.claim("theirs").unwrap();
+    assert!(rival.history.merge_into(&backup, true).is_err());
+    // Season 1 began unseen, somewhere after run 79.
+    (80..83).for_each(|run| camp.commit(run, &[], 7));
+    camp.rows(82, (2, 82), 7);
+    assert_eq!(
+        camp.days(false)[5..],
+        [(80, None, false), (82, Some(7), true)]
+    );
+}

@@ -1,0 +1,120 @@
+//! What the console needs of the history. It is worked out once for each change.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use quiet_mesh_client::StationId;
+use serde::{Deserialize, Serialize};
+
+use super::database::History;
+use super::timeline::{Decided, Moment, Period, Timeline};
+
+#[derive(Default)]
+pub(crate) struct Summary {
+    pub timeline: Timeline,
+    pub days: Vec<Day>,
+    /// Of each rover that the last result left out.
+    pub departures: BTreeMap<StationId, Departure>,
+    pub finds: Option<Finds>,
+}
+
+/// What the fleet found in one day of one season.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Day {
+    pub day: Option<Date>,
+    pub season: Option<u32>,
+    pub found: Option<i64>,
+    /// Otherwise runs are missing at its start or end, so that some samples may be another day's.
+    pub is_exact: bool,
+    /// The season's total at its end.
+    pub total: Option<u64>,
+}
+
+pub(crate) struct Departure {
+    /// The first of the results in a row that left the rover out.
+    pub since: Moment,
+    /// The result before that, if it is sure to have counted the rover, and none lies between.
+    pub last_counted: Option<Moment>,
+    /// The relays that went unheard in the same run, and still are.
+    pub relays: Vec<StationId>,
+}
+
+/// Each rover's samples by id, in the last rows.
+pub(crate) struct Finds {
+    pub moment: Moment,
+    pub season: Option<u32>,
+    pub tallies: Vec<Option<u32>>,
+    pub day: Option<Date>,
+    pub of_day: Vec<Option<i64>>,
+    pub is_day_exact: bool,
+}
+
+impl Summary {
+    pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
+        let timeline = Timeline::load(history, zone)?;
+        let days = timeline.spans(Period::Day, [None; 2], false).into_iter();
+        let days = days.map(|it| Day {
+            day: it.end.day,
+            season: it.end.season,
+            found: it.found(),
+            is_exact: it.is_exact,
+            total: it.end.census.map(|it| it.total()),
+        });
+        Ok(Summary {
+            days: days.collect(),
+            departures: departures(&timeline.decided),
+            finds: finds(history, &timeline)?,
+            timeline,
+        })
+    }
+}
+
+fn departures(runs: &[Decided]) -> BTreeMap<StationId, Departure> {
+    let Some(last) = runs.last() else {
+        return BTreeMap::new();
+    };
+    let rovers = |it: &Decided| {
+        it.census
+            .map(|census| census.count + it.excluded.len() as u64)
+    };
+    let departure = |&station: &StationId| {
+        let before = runs.iter().rposition(|it| !it.excludes(station));
+        let since = &runs[before.map_or(0, |it| it + 1)];
+        // A run does not exclude a rover that has yet to be added.
+        let before = (before.map(|it| &runs[it]))
+            .filter(|it| since.is_linked && rovers(it) >= rovers(since));
+        let went_too = |relay: &StationId| {
+            last.relays_down.contains(relay)
+                && before.is_some_and(|it| !it.relays_down.contains(relay))
+        };
+        let departure = Departure {
+            since: since.moment,
+            last_counted: before.map(|it| it.moment),
+            relays: since.relays_down.iter().copied().filter(went_too).collect(),
+        };
+        (station, departure)
+    };
+    last.excluded.iter().map(departure).collect()
+}
+
+fn finds(history: &History, timeline: &Timeline) -> Result<Option<Finds>> {
+    let Some(span) = timeline.spans(Period::Day, [None; 2], true).pop() else {
+        return Ok(None);
+    };
+    let of = |it: &Decided| history.counted("tally", it.moment.run);
+    let base = span.base.map(of).transpose()?.flatten().unwrap_or_default();
+    Ok(of(span.end)?.map(|tallies| {
+        let value = |all: &[Option<u32>], id| all.get(id).copied().flatten().map(u64::from);
+        let growth = |id| span.growth(value(&base, id), value(&tallies, id));
+        Finds {
+            moment: span.end.moment,
+            season: span.end.season,
+            day: span.end.day,
+            of_day: (0..tallies.len()).map(growth).collect(),
+            is_day_exact: span.is_exact,
+            tallies,
+        }
+    }))
+}

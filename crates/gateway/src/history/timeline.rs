@@ -1,0 +1,231 @@
+//! The history's runs in order, each with its time, its day and its season.
+
+use anyhow::Result;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use quiet_mesh_client::{CarriedOrder, Run, RunReport, StationId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::database::History;
+
+/// A run, and when it started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Moment {
+    pub run: Run,
+    /// By the clock of the station's computer. It is not known before the first run that the station saw.
+    pub at: Option<Timestamp>,
+    /// Whether the station missed the run, so that the time follows from the runs around it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_estimated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Census {
+    pub count: u64,
+    pub sum: u64,
+    pub season_sum: Option<u64>,
+}
+
+impl Census {
+    /// Early releases gave no `season_sum`.
+    pub fn total(self) -> u64 {
+        self.season_sum.unwrap_or(self.sum)
+    }
+}
+
+/// A run that has a result.
+#[derive(Debug)]
+pub struct Decided {
+    pub moment: Moment,
+    pub day: Option<Date>,
+    /// It is not known if the gateway has had no rows from around the season's start or its end.
+    pub season: Option<u32>,
+    pub census: Option<Census>,
+    pub excluded: Vec<StationId>,
+    pub has_rows: bool,
+    pub(crate) relays_down: Vec<StationId>,
+    pub(crate) inbox: Vec<CarriedOrder>,
+    follows: Option<Run>,
+    /// Whether every result between it and the last run with members is known.
+    pub(crate) is_linked: bool,
+}
+
+impl Decided {
+    fn of(report: &RunReport) -> Option<Self> {
+        let (excluded, result) = report.decision()?;
+        Some(Decided {
+            moment: moment(report),
+            day: None,
+            season: None,
+            census: Census::deserialize(result).ok(),
+            excluded: excluded.to_vec(),
+            has_rows: false,
+            relays_down: Vec::deserialize(&result["relays_down"]).unwrap_or_default(),
+            inbox: Vec::from_iter(report.inbox().filter(|it| it.from != report.station)),
+            follows: (result.get("follows")).map_or(report.run.checked_sub(1), |it| it.as_u64()),
+            is_linked: false,
+        })
+    }
+
+    /// A run with none has a sum of 0, which says nothing of the tallies.
+    pub(crate) fn has_members(&self) -> bool {
+        self.census.is_none_or(|it| it.count > 0)
+    }
+
+    pub(crate) fn excludes(&self, station: StationId) -> bool {
+        self.excluded.binary_search(&station).is_ok()
+    }
+}
+
+fn moment(report: &RunReport) -> Moment {
+    Moment {
+        run: report.run,
+        at: report.started_at,
+        is_estimated: false,
+    }
+}
+
+/// What totals are taken over. None goes on into a new season, which starts every tally afresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Period {
+    Run,
+    Day,
+    Season,
+}
+
+/// One period's runs with members. What was found in it is the growth of the tallies from `base` to `end`.
+pub struct Span<'a> {
+    pub runs: Vec<&'a Decided>,
+    /// The last earlier run of the season whose figures are known. With none, tallies grow from 0.
+    pub base: Option<&'a Decided>,
+    pub end: &'a Decided,
+    /// Otherwise figures are missing at an edge, so that some samples may be another period's.
+    pub is_exact: bool,
+}
+
+impl Span<'_> {
+    /// A run of no known season may follow a new start of the tallies.
+    pub fn growth(&self, base: Option<u64>, end: Option<u64>) -> Option<i64> {
+        self.end.season?;
+        Some(end? as i64 - base.unwrap_or(0) as i64)
+    }
+
+    /// What the whole fleet found. Corrections can make it negative.
+    pub fn found(&self) -> Option<i64> {
+        let total = |it: &Decided| it.census.map(Census::total);
+        self.growth(self.base.and_then(total), total(self.end))
+    }
+}
+
+#[derive(Default)]
+pub struct Timeline {
+    pub(crate) decided: Vec<Decided>,
+    /// The runs with no result here, and why each aborted if the station said.
+    pub(crate) undecided: Vec<(Moment, Option<String>)>,
+}
+
+impl Timeline {
+    /// Days are those of a `zone`.
+    pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
+        let mut timeline = Timeline::default();
+        let reason = |it: &RunReport| {
+            let reason = serde_json::json!(it.abort.as_ref()?.reason);
+            reason.as_str().map(str::to_owned)
+        };
+        for run in history.reports(|it| Decided::of(&it).ok_or((moment(&it), reason(&it))))? {
+            match run {
+                Ok(decided) => timeline.decided.push(decided),
+                Err(undecided) => timeline.undecided.push(undecided),
+            }
+        }
+        let (seasons, with_rows) = (history.seasons()?, history.runs_with_rows()?);
+        let timed = (timeline.decided.iter()).filter_map(|it| Some((it.moment.run, it.moment.at?)));
+        let (timed, mut before, mut is_linked) = (Vec::from_iter(timed), None, true);
+        for it in &mut timeline.decided {
+            let run = it.moment.run;
+            if it.moment.at.is_none() {
+                it.moment.at = estimate(&timed, run);
+                it.moment.is_estimated = it.moment.at.is_some();
+            }
+            it.day = it.moment.at.map(|at| zone.to_datetime(at).date());
+            it.season = season_of(&seasons, run);
+            it.has_rows = with_rows.binary_search(&run).is_ok();
+            it.is_linked = is_linked && it.follows <= before;
+            (before, is_linked) = (Some(run), it.has_members() || it.is_linked);
+        }
+        Ok(timeline)
+    }
+
+    pub(crate) fn moment(&self, run: Run) -> Moment {
+        let decided = (self.decided.binary_search_by_key(&run, |it| it.moment.run))
+            .map(|place| self.decided[place].moment);
+        let undecided = (self.undecided.binary_search_by_key(&run, |it| it.0.run))
+            .map(|place| self.undecided[place].0);
+        decided.or(undecided).unwrap_or(Moment {
+            run,
+            at: None,
+            is_estimated: false,
+        })
+    }
+
+    /// The periods from the day `since` to the day `until`. With `needs_rows`, only a run whose rows are known
+    /// has figures, and a period with none is left out: what it found goes to the next.
+    pub fn spans(
+        &self,
+        period: Period,
+        [since, until]: [Option<Date>; 2],
+        needs_rows: bool,
+    ) -> Vec<Span<'_>> {
+        let is_chosen = |it: &Decided| {
+            it.day >= since && until.is_none_or(|until| it.day.is_some_and(|day| day <= until))
+        };
+        let key = |it: &Decided| {
+            let run = (period == Period::Run).then_some(it.moment.run);
+            let day = it.day.filter(|_| period == Period::Day);
+            (it.season, is_chosen(it), day, run)
+        };
+        let all = Vec::from_iter(self.decided.iter().filter(|it| it.has_members()));
+        let has_figures = |it: &&Decided| it.has_rows || !needs_rows;
+        let (mut spans, mut base, mut from) = (Vec::new(), None::<&Decided>, 0);
+        for runs in all.chunk_by(|a, b| key(a) == key(b)) {
+            let (first, last) = (runs[0], runs[runs.len() - 1]);
+            let before = all[..from].last().filter(|it| it.season == first.season);
+            from += runs.len();
+            base = base.filter(|it| it.season == first.season);
+            let is_whole = period == Period::Season && since.is_none() && before.is_none();
+            let starts_well = before.is_none_or(has_figures) && (first.is_linked || is_whole);
+            let ends_well = has_figures(&last)
+                && (period == Period::Run || all.get(from).is_none_or(|it| it.is_linked));
+            let Some(end) = runs.iter().copied().rfind(has_figures) else {
+                continue;
+            };
+            spans.extend(is_chosen(first).then(|| Span {
+                runs: runs.to_vec(),
+                base,
+                end,
+                is_exact: starts_well && ends_well && first.season.is_some(),
+            }));
+            base = Some(end);
+        }
+        spans
+    }
+}
+
+/// Runs are evenly spaced. One after the last that is `timed` started no earlier than that.
+fn estimate(timed: &[(Run, Timestamp)], run: Run) -> Option<Timestamp> {
+    let (earlier, later) = timed.split_at(timed.partition_point(|it| it.0 < run));
+    let &(first, from) = earlier.last()?;
+    let Some(&(last, to)) = later.first() else {
+        return Some(from);
+    };
+    let share = (run - first) as f64 / (last - first) as f64;
+    from.checked_add(to.duration_since(from).mul_f64(share))
+        .ok()
+}
+
+/// A run after the last that is known of a season is of that season, unless a whole one may have gone unseen.
+fn season_of(seasons: &[(u32, Run, Run)], run: Run) -> Option<u32> {
+    let (begun, later) = seasons.split_at(seasons.partition_point(|it| it.1 <= run));
+    let (season, is_known) = begun.last().map_or((0, false), |it| (it.0, run <= it.2));
+    (is_known || later.first().is_none_or(|it| it.0 == season + 1)).then_some(season)
+}

@@ -1,0 +1,93 @@
+//! Keeps the history up with the archive and the rows, and leaves the console there for `quiet-mesh rovers`.
+//!
+//! It is a part of its own, so a history that is damaged or slow holds up no input and no result.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use quiet_mesh_client::Timestamp;
+use quiet_mesh_private::create_private;
+
+use crate::console::{self, Console};
+use crate::history::{History, Summary};
+use crate::view::Part;
+use crate::{Gateway, archive};
+
+/// The note of how far the history has the archive.
+const CURSOR: &str = "cursor";
+
+/// The most reports that are in memory at a time.
+const BATCH: usize = 1024;
+
+pub(crate) struct Recorder {
+    path: PathBuf,
+    /// A step that fails closes it, since it may be moved away or put back.
+    open: Option<Open>,
+}
+
+struct Open {
+    history: History,
+    /// The history's edition that the view has the summary of.
+    summarised: Option<i64>,
+    saved: Option<Console>,
+}
+
+impl Recorder {
+    pub fn new(path: PathBuf) -> Self {
+        Recorder { path, open: None }
+    }
+
+    pub fn step(&mut self, gateway: &Gateway) -> Result<()> {
+        let mut open = match self.open.take().filter(|_| self.path.exists()) {
+            Some(open) => open,
+            None => Open {
+                history: History::create(&self.path)?,
+                summarised: None,
+                saved: None,
+            },
+        };
+        if let Some((fleet, _)) = gateway.rover()? {
+            open.history.claim(&fleet)?;
+        }
+        let (has_news, edition) = (record(&open.history, gateway)?, open.history.edition()?);
+        if open.summarised.replace(edition) != Some(edition) || has_news {
+            let summary = Summary::load(&open.history, &gateway.setting.zone)?;
+            gateway.view().summary = summary;
+        }
+        gateway.view().report(Part::History, None);
+        let console = gateway.console(Timestamp::now())?;
+        // Until its station has once answered, a restored console knows more.
+        if !console.rovers.is_empty() {
+            if open.saved.as_ref() != Some(&console) {
+                open.history.set_note(console::NOTE, &console)?;
+                open.saved = Some(console);
+            }
+            create_private(&console::heartbeat(&open.history))?.set_modified(SystemTime::now())?;
+        }
+        self.open = Some(open);
+        Ok(())
+    }
+}
+
+/// Returns whether there was anything new.
+fn record(history: &History, gateway: &Gateway) -> Result<bool> {
+    let store = &gateway.store;
+    let mut next = archive::place(store, history.note(CURSOR)?.unwrap_or_default())?;
+    let rows = gateway.view().unrecorded_rows.clone();
+    if rows.is_empty() && next == archive::end(store)?.0 {
+        return Ok(false);
+    }
+    history.write(|| {
+        rows.iter().try_for_each(|it| history.add_rows(it))?;
+        while let reports @ [.., last] = &archive::read(store, next, BATCH)?[..] {
+            reports.iter().try_for_each(|it| history.add_report(it))?;
+            next += reports.len();
+            history.set_note(CURSOR, &archive::cursor(next, last))?;
+        }
+        Ok(())
+    })?;
+    let recorded = rows.last().map(|it| it.run);
+    (gateway.view().unrecorded_rows).retain(|it| Some(it.run) > recorded);
+    Ok(true)
+}

@@ -1,0 +1,75 @@
+//! The commands that read a gateway's history. The gateway may be running or stopped.
+
+mod export;
+mod formats;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use quiet_mesh_client::Timestamp;
+use quiet_mesh_gateway::console::{Console, lines};
+use quiet_mesh_gateway::history::History;
+
+use crate::commands::terminal::{counted, print, quoted};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show base camp's console: who is missing, the totals, and the relays to visit
+    Rovers(Rovers),
+    /// Export base camp's history by rover, day or season, as CSV, GeoJSON or GPX
+    Export(export::Export),
+    /// Add base camp's history to a backup. Nothing that the backup has is lost
+    Backup(Copy),
+    /// Add a backup to base camp's history. Nothing that the history has is lost
+    Restore(Copy),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Rovers {
+    /// The folder of the gateway's rover, its --state, or a backup
+    folder: PathBuf,
+    /// List every rover, and not only the missing
+    #[arg(long)]
+    all: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Copy {
+    /// The folder of the gateway's rover, or its --state
+    folder: PathBuf,
+    /// The backup
+    file: PathBuf,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Rovers(Rovers { folder, all, json }) => {
+                let now = Timestamp::now();
+                let console = Console::saved(&History::open(&History::locate(&folder))?, now)?;
+                Ok(print(match json {
+                    true => serde_json::to_string(&console)?,
+                    false => lines(&console, all, quoted, now)?,
+                })?)
+            }
+            Command::Export(command) => command.run(),
+            Command::Backup(Copy { folder, file }) => merge(&History::locate(&folder), &file, true),
+            Command::Restore(Copy { folder, file }) => {
+                ensure!(folder.is_dir(), "{} is no folder", folder.display());
+                merge(&file, &History::locate(&folder), false)
+            }
+        }
+    }
+}
+
+fn merge(from: &Path, into: &Path, is_backup: bool) -> Result<()> {
+    let runs = History::open(from)?.merge_into(into, is_backup)?;
+    Ok(print(format_args!(
+        "{} has {}",
+        into.display(),
+        counted(runs, "run")
+    ))?)
+}
