@@ -55,7 +55,8 @@ Older entries use older words, which the first of these lists.
 | [The parts list, against its sources](the-parts-list-against-its-sources.md) | Every relay hears low, and the planner allows for losses and weak radios | Stands |
 | [The operator keeps only a key](the-operator-keeps-only-a-key.md) | A command reads its parent from a station, and the key tree's record travels with the announcement | Stands |
 | [Receipts that add up](receipts-that-add-up.md) | Receipts add up across runs, and a run commits each withdrawal | Stands |
-| [Every finding has an age](every-finding-has-an-age.md) | The pages call nothing current unless that is shown | Stands |
+| [Every finding has an age](every-finding-has-an-age.md) | The pages call nothing current unless that is shown | Stands, in the console |
+| [One console, and a history that only grows](one-console.md) | One set of findings for four readers, who may order and see tallies, and SQLite with a list for each run | Stands |
 
 ## The thin fence
 

@@ -96,6 +96,8 @@ In each row the gateway gets the same packets at the same times in both historie
 | A bridge holds a correction over the start of a season | It is published in the new season | `date` |
 | A bridge brings an earlier fleet's retained input for the first time | It is published now, with the retain flag | `fleet` |
 
+Refusing every retained input with no `fleet` would close the third under MQTT 5. It was not built: a sender that retains its total and reads no answers, as it may today, would then count nothing.
+
 Under MQTT 3.1.1 a client cannot limit a message's length or widen its window, so a huge message takes as much memory, and a burst beyond the broker's queue is lost under an alarm.
 
 A queue that was never sent [still ends `unknown`](bugs/an-unsent-queue-ended-unknown.md) if runs count the rover while the gateway is off, and the log is then lost.

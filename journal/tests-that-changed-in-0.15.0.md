@@ -69,6 +69,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |
 | `an_order_is_delivered_only_once_its_addressee_holds_it` | `delivered` may name the run that the addressee learned, where it had to name the repeat | A learned result is a receipt now. The test reads the order from the addressee's own store, in the run that is named |
 | `replays::a_roll_call_is_planned_…`, `nor_does_one_that_catches_up_…` | The epoch is given as by `--catch-up` | An offered epoch now waits for a run to confirm it, and a script plays none. The plans and pledges are checked as before |
+| The five unit tests of the crew's page, its part of the live page's test, and three patterns in `test_gateway.py` | The console has replaced that page. `console/tests.rs` and `console.mjs` play the same troubles, seasons and names | No calm word may show in any trouble, as before. A run with no members now lists every rover as missing, where it kept the last list. The curve's path is no longer asserted, since a table of days has replaced it |
 
 ## The second reading
 

@@ -616,6 +616,7 @@ def test_the_state_and_the_notes_that_0_14_0_wrote_open_whole(site: Camp) -> Non
     crew = site.subscribe()
     site.gateway()
     assert crew.wait(f"{OWN}/runs/7")["result"]["sum"] == 321
+    assert ",321,321," in site.run(f"export {ROVER} --by season")
     send(crew, "counted", "counted", add=300)
     for key in ["waiting", "queued", "fix"]:
         assert last_word(site, crew, key) == "counted"

@@ -1,6 +1,6 @@
 //! A table as CSV, GeoJSON or GPX. It is written as it comes, since a season has ten million lines.
 
-use std::fmt::{self, Display, Write as _};
+use std::fmt::{self, Display};
 use std::io::Write;
 
 use anyhow::Result;
@@ -29,6 +29,14 @@ pub(super) enum Cell<'a> {
     Text(Option<&'a str>),
 }
 
+/// A cell of a CSV, which a spreadsheet must not run.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Field<'a> {
+    Plain(Cell<'a>),
+    Guarded(String),
+}
+
 impl Display for Cell<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
@@ -47,7 +55,6 @@ pub(super) struct Table<W: Write> {
     /// How many lines it has been given, and how many of them had no place on Earth.
     pub lines: usize,
     pub unplaced: usize,
-    field: String,
 }
 
 enum Out<W: Write> {
@@ -60,7 +67,9 @@ impl<W: Write> Table<W> {
     pub fn new(format: Format, columns: Vec<String>, mut out: W) -> Result<Self> {
         let out = match format {
             Format::Csv => {
-                let mut table = csv::Writer::from_writer(out);
+                let mut table = csv::WriterBuilder::new()
+                    .has_headers(false)
+                    .from_writer(out);
                 table.write_record(columns.iter().map(|it| as_text(it)))?;
                 Out::Csv(table.into())
             }
@@ -77,13 +86,12 @@ impl<W: Write> Table<W> {
                 Out::Gpx(out)
             }
         };
-        let (lines, unplaced, field) = Default::default();
+        let (lines, unplaced) = Default::default();
         Ok(Table {
             out,
             columns,
             lines,
             unplaced,
-            field,
         })
     }
 
@@ -94,15 +102,11 @@ impl<W: Write> Table<W> {
         let named = || self.columns.iter().zip(cells);
         match &mut self.out {
             Out::Csv(table) => {
-                for cell in cells {
-                    self.field.clear();
-                    match cell {
-                        Cell::Text(Some(text)) => self.field = as_text(text),
-                        cell => write!(self.field, "{cell}")?,
-                    }
-                    table.write_field(&self.field)?;
-                }
-                table.write_record(None::<&[u8]>)?;
+                let field = |&cell| match cell {
+                    Cell::Text(Some(text)) => Field::Guarded(as_text(text)),
+                    cell => Field::Plain(cell),
+                };
+                table.serialize(Vec::from_iter(cells.iter().map(field)))?;
             }
             Out::Geojson(out) => {
                 let point = degrees

@@ -7,9 +7,10 @@ use quiet_mesh_core::Receipt;
 use serde_json::Value;
 
 use super::findings::Order;
-use crate::Gateway;
+use crate::clock::Reading;
 use crate::intake::{Batch, Origin};
 use crate::request::{Body, Kind, Request};
+use crate::{Gateway, archive};
 
 /// The name in the store of the keys that the console lists, each with its time, newest first.
 const SENT: &str = "console-orders";
@@ -23,7 +24,14 @@ pub(crate) fn send(gateway: &Gateway, message: &[u8]) -> Result<Value> {
     gateway.ask_the_time()?;
     let (fleet, _) = gateway.rover()?.unwrap_or_default();
     let now = gateway.dates().latest().map(Receipt::since);
-    let mut batch = Batch::new(fleet, now.unwrap_or_default(), *gateway.reading());
+    // The order's age counts from now, also if the station has been off since the gateway started.
+    let last = archive::read(
+        &gateway.store,
+        archive::end(&gateway.store)?.0.saturating_sub(1),
+        1,
+    )?;
+    let reading = (*gateway.reading()).or(last.first().and_then(Reading::at_start_of));
+    let mut batch = Batch::new(fleet, now.unwrap_or_default(), reading);
     let (requests, keys) = (&gateway.requests, &gateway.keys);
     batch.add((Kind::Order, message), Origin::default(), requests, keys)?;
     if let Some(request) = batch.new.first() {
