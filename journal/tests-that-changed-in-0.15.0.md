@@ -4,6 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| `the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again` | Its station is of an epoch by hand, not of another shift | Another shift is now played, not refused. The wait and its times are the same |
 | `a_fleet_takes_a_flawed_fence_only_on_request_…`, `one_flaw_that_a_fleet_has_lets_no_other_in` | `--bears 0.05` is no flaw now. The second uses the plain rule as its other flaw | `a_fence_that_lacks_guards_is_refused_until_plan_has_mended_it` refuses the fences that do leak |
 | `stated_shadowing_gets_a_thicker_fence_…` | Its thin epoch keeps the fleet's rows. It had too few, which is now the first error | The same refusal is asserted |
 | `only_what_is_needed_is_listed_…` | It asserted that only listeners get a low antenna, which was the bug | It asserts the count of each part, for three kits |
@@ -72,6 +73,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The search's faults on a fence, `faults draw`, and a season's hazards | They also take relays' disks, strike the whole fence, and play shifts and nights. Cuts are sized by relays | Every earlier kind stays. Seeds on a fence draw other histories, and those with no fence the same |
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if it was sent before that was back | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |
+| The five unit tests of the crew's page, its part of the live page's test, and three patterns in `test_gateway.py` | The console has replaced that page. `console/tests.rs` and `console.mjs` play the same troubles, seasons and names | No calm word may show in any trouble, as before. A run with no members now lists every rover as missing, where it kept the last list. The curve's path is no longer asserted, since a table of days has replaced it |
 
 ## The second reading
 
