@@ -15,8 +15,8 @@ from .site import LONGEST_WAIT_S, Machine, Site
 
 FLEET = Path("operator/fleet")
 BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
-# These need the fleet to themselves. The crew and the judge know "rest" too, but no season has tried it.
-ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm")
+# These need the fleet to themselves.
+ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm", "rest", "rest")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
@@ -101,7 +101,12 @@ class Crew:
 
     def via(self, draw: random.Random) -> Machine | None:
         last = self.site.last_played
-        sound = [it for it in self.site.rovers() if not it.fault and it.last_commit == last]
+        # A relay serves at night, and in one case of four.
+        sound = [it for it in self.site.holders.values() if not it.fault and it.last_commit == last]
+        rovers = [it for it in sound if it in self.site.rovers()]
+        sound = (
+            rovers if rovers and draw.random() < 0.75 else [it for it in sound if not it.is_rover]
+        )
         free = [it for it in sound if self.is_free(it.id) and it.answers]
         if via := draw.choice(free) if free else None:
             self.rely_on(via)

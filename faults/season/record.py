@@ -117,7 +117,16 @@ class Record:
             runs = (run for run, it in self.epochs.items() if it >= change["epoch"])
             return min((it for it in runs if it >= change["first_run"]), default=math.inf)
 
-        return [it | {"began": began(it)} for it in told if it["change"] not in dropped]
+        def reached(change: Line) -> float:
+            """When the first station that was there before had changed over."""
+            old = (it for it in self.of_type["status"] if epoch_of(it["machine"]) < change["epoch"])
+            return min((it["at"] for it in old if it["epoch"] >= change["epoch"]), default=math.inf)
+
+        return [
+            it | {"began": began(it), "reached": reached(it)}
+            for it in told
+            if it["change"] not in dropped
+        ]
 
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""

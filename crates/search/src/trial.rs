@@ -127,6 +127,7 @@ impl Trial {
         if self.trace {
             let (class, timing) = (setup.fleet.class(), setup.fleet.timing());
             verdict.trace.insert(0, format!("{class:?}\n{timing:?}"));
+            verdict.trace.push(verdict.report.progress.to_string());
         }
         verdict
     }

@@ -42,7 +42,7 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
 
 
 def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
-    """It is late only if the station that was given it could not pass it on."""
+    """It is late only if the station that was given it could not pass it on, or a run that had to failed."""
     first_run, via = change["first_run"], id_of(change["via"])
     # A command that waited has signed at some time since it was last seen to wait.
     since: float = change["since"]
@@ -56,7 +56,9 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
 
 def was_hindered(record: Record, via: str, since: float, until: float) -> bool:
     own = record.faults_of("station", id_of(via), since, until)
-    return bool(own or record.faults_of("fleet", None, since, until))
+    runs = (it for it in range(int(since), math.ceil(until)) if not record.rests_in(it))
+    has_failed = any(it not in record.epochs for it in runs)
+    return bool(own or has_failed or record.faults_of("fleet", None, since, until))
 
 
 def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:

@@ -111,7 +111,7 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     """One that was away as an epoch began catches up from the beacon of its next whole run."""
-    starts = (at for it in record.changes for at in (it["first_run"], it["began"]))
+    starts = (at for it in record.changes for at in (it["reached"], it["began"]))
     if not any(fault["at"] < it <= fault["until"] for it in starts):
         return False
     later = range(math.ceil(fault["until"]), run)
