@@ -34,6 +34,8 @@ def owed_in(record: Record, run: int) -> set[str]:
     faults = [it for it in record.faults if hinders(record, it, run)]
     unsound = {it.get("machine") for it in faults}
     sound = {it["machine"] for it in record.of_type["on"] if it["at"] <= run}
+    for cut in (it for it in record.faults if it["target"] == "fleet" and it["until"] <= run):
+        unsound |= {it for it in sound if lacks_epoch(record, cut | {"machine": it}, run)}
     for change in (it for it in record.changes if it["first_run"] <= run):
         earlier = (
             it for it in sound if epoch_of(it) < change["epoch"] and it not in change["hardware"]
