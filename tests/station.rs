@@ -301,7 +301,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
     // The rovers are the first six.
-    stations.retain(|id, _| !(6..22).contains(id));
+    stations.retain(|id, _| !(6..23).contains(id));
     let abort = &play_through(dir, 5)["abort"];
     let told = [
         &abort["reason"],

@@ -30,4 +30,5 @@ mod theft;
 mod twins;
 mod unasked;
 mod upgrade;
+mod voters;
 mod wrong_clock;

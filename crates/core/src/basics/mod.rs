@@ -4,6 +4,7 @@ pub(crate) mod clock_proof;
 pub(crate) mod numbering;
 pub(crate) mod origin;
 pub(crate) mod place;
+pub(crate) mod serial;
 pub(crate) mod set;
 pub(crate) mod station;
 pub(crate) mod time;

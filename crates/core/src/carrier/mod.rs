@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use core::hash::Hasher;
 use core::ops::Range;
 
-use crate::chain::{Disk, Header};
+use crate::chain::{Disk, Header, Named};
 use crate::fence::{Index, LinkEstimates};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
@@ -21,14 +21,20 @@ pub(crate) struct Command {
     pub first_run: Run,
     /// Whether the station has saved its keys, and so can vote for it.
     pub has_keys: bool,
+    /// See [`Named::ends_fence`].
+    pub ends_fence: bool,
     /// Whether the station brings it to a fence that lacks it.
     pub is_handed_in: bool,
 }
 
 impl Command {
-    /// Its serial, if `fleet` could play it next after `run`.
-    pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<crate::Serial> {
-        (self.first_run <= run + fleet.rest()).then_some(self.serial)
+    /// As a proposal would name it, if `fleet` could play it next after `run`.
+    pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<Named> {
+        (self.first_run <= run + fleet.rest()).then_some(Named {
+            serial: self.serial,
+            since: run,
+            ends_fence: self.ends_fence,
+        })
     }
 }
 

@@ -15,6 +15,17 @@ pub struct Named {
     pub serial: u64,
     /// The run of the first proposal to name it, of those that this one builds on.
     pub since: Run,
+    /// Whether it takes the fence away, and with that the voters whom a joint step would need.
+    #[serde(default)]
+    pub ends_fence: bool,
+}
+
+impl Header {
+    /// Whether the rovers may be voting already. Its run then has no members and no result.
+    pub fn is_void(&self) -> bool {
+        self.command
+            .is_some_and(|it| it.ends_fence && it.since < self.run)
+    }
 }
 
 impl Epoch {
@@ -26,7 +37,7 @@ impl Epoch {
         mut header: Header,
         base: Option<&Header>,
         voters: &[Entrant],
-        offered: Option<u64>,
+        offered: Option<Named>,
         hold: impl Fn(StationId) -> bool,
     ) -> Header {
         let sound = voters.iter().filter(|it| it.disk == Disk::Sound);
@@ -44,9 +55,7 @@ impl Epoch {
                     .any(|it| it.snapshot == Some(self.version(base)))
         });
         let new = offered.filter(|_| is_voters_own && is_quorum(&|it| hold(it.id)));
-        let since = header.run;
-        header.command = (header.command.filter(may_have_committed))
-            .or(new.map(|serial| Named { serial, since }));
+        header.command = (header.command.filter(may_have_committed)).or(new);
         header
     }
 }

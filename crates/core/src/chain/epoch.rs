@@ -17,6 +17,7 @@ pub struct Epoch {
     pub season: u32,
     /// The oldest voters that can still have the vote. They are the fleet's first, or have been seen to
     /// commit alone, or have been given the vote by the operator, which begins an era.
+    /// In the epoch that takes a fence away, it is that epoch's own rovers, marked as fixed.
     pub floor: Electorate,
     /// By id. A relay and a retired id have none.
     pub rovers: Vec<Option<Membership>>,
@@ -186,6 +187,14 @@ impl Epoch {
             epoch: self.number,
             is_fixed: !self.fixed.is_empty(),
             quorum: quorum_of(self.voters().count()) as u16,
+        }
+    }
+
+    /// Its floor, as voters that can be counted.
+    pub fn oldest_voters(&self) -> Electorate {
+        Electorate {
+            is_fixed: self.floor.is_fixed && !self.fixed.is_empty(),
+            ..self.floor
         }
     }
 

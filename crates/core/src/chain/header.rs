@@ -6,6 +6,7 @@ use core::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::{Electorate, Epoch, Named};
+use crate::basics::serial::number_of;
 use crate::{Run, StationId};
 
 /// What a snapshot says of itself.
@@ -113,6 +114,9 @@ impl Epoch {
                 .then_some(())?;
             (voters, joining) = (own, None);
         }
+        if self.floor != self.oldest_voters() && !self.has_left_fence(base, entrants.rovers) {
+            return None;
+        }
         if own.is_fixed && self.has_lost_commit(base, entrants) {
             return None;
         }
@@ -147,6 +151,21 @@ impl Epoch {
         !self.voters_after(base, entrants).0.is_fixed
             || self.has_lost_commit(base, entrants)
             || entrants.fixed.iter().any(is_behind) && self.draft(run, base, entrants).is_none()
+    }
+
+    /// Whether `base` has all that a fence has told, in the epoch that took it away. A quorum of rovers need not.
+    fn has_left_fence(&self, base: Option<&Header>, rovers: &[Entrant]) -> bool {
+        let named = base
+            .and_then(|it| it.command)
+            .filter(|it| number_of(it.serial) == self.number);
+        let has_committed = |named: Named| {
+            let is_since = |it: &Entrant| it.snapshot.is_some_and(|it| it.run >= named.since);
+            rovers.iter().any(|it| it.has_committed && is_since(it))
+        };
+        let version = base.map(|it| self.version(it));
+        version.is_some_and(|it| it.is_current)
+            || named.is_some_and(has_committed)
+            || rovers.iter().filter(|it| it.snapshot <= version).count() == self.ids().count()
     }
 
     /// Whether a rover has committed a run after `base`. With a quorum of fixed stations that lack it, more
@@ -212,7 +231,7 @@ impl Epoch {
         base: Option<&Header>,
         entrants: Entrants,
     ) -> (Electorate, Option<Electorate>) {
-        let version = base.map(|it| self.version(it));
+        let (version, floor) = (base.map(|it| self.version(it)), self.oldest_voters());
         let own = match base.is_some_and(|it| it.voters.is_fixed) {
             true => entrants.fixed,
             false => entrants.rovers,
@@ -221,12 +240,12 @@ impl Epoch {
         let (voters, joining) = match base.map(|it| (it.voters, it.joining)) {
             Some((_, Some(joining))) if is_committed => (joining, None),
             Some(both) => both,
-            None => (self.floor, None),
+            None => (floor, None),
         };
-        match voters.rank().cmp(&self.floor.rank()) {
-            Ordering::Less => (self.floor, None),
+        match voters.rank().cmp(&floor.rank()) {
+            Ordering::Less => (floor, None),
             // A floor may ask for more than the usual quorum, but only until that has been met once.
-            Ordering::Equal => (voters.min(self.floor), joining),
+            Ordering::Equal => (voters.min(floor), joining),
             Ordering::Greater => (voters, joining),
         }
     }

@@ -88,6 +88,7 @@ fn a_header_of_0_14_0_keeps_its_bytes_and_a_later_one_reads_back() {
         Some(Named {
             serial: u64::MAX,
             since: 8,
+            ends_fence: true,
         }),
     );
     let bytes = postcard::to_allocvec(&header).unwrap();

@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 
 use super::contact::Contact;
 use super::{Holdings, Pending, Refusal, Source, Standing, Successor};
+use crate::basics::serial::number_of;
 use crate::carrier::Command;
-use crate::rekey::serial::number_of;
 use crate::{
     Allowance, Courier, Fleet, Fountain, Node, Pieces, Run, Serial, Slot, StationId, Time,
 };
@@ -220,10 +220,13 @@ impl Changeover {
         let bytes = &self.blob[usize::from(!is_committed)..];
         let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
         node.announce(&[(turn, bytes)]);
+        let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
         node.hold_command(Some(Command {
+            ends_fence,
             serial: epoch.serial,
             first_run: epoch.first_run,
-            has_keys: pending.has_keys,
+            // No relay could vote in such an epoch, so none needs its keys.
+            has_keys: pending.has_keys || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
                 || courier.is_handed && !courier.is_spread(),

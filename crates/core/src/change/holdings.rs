@@ -1,7 +1,7 @@
 //! Which epoch a station keeps beside the one in force.
 
 use super::Ancestors;
-use crate::rekey::serial::{issued_ms_of, number_of};
+use crate::basics::serial::{issued_ms_of, number_of};
 use crate::{Charter, Run, Serial, Trailer, serial_of};
 
 /// What the rules need to know of a later epoch, once its signature is checked.
@@ -17,6 +17,8 @@ pub struct Successor {
     pub is_theft: bool,
     /// Whether it takes force with no commit, since the operator has given the vote to those who are left.
     pub is_forced: bool,
+    /// Whether it has no fence.
+    pub is_unfenced: bool,
 }
 
 /// How an epoch has come to a station.
@@ -86,6 +88,7 @@ impl Successor {
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
             is_forced: trailer.is_forced,
+            is_unfenced: charter.class.fence.is_none(),
         }
     }
 

@@ -141,7 +141,8 @@ impl Node {
         self.close();
         self.account.succeed(next.clone(), salt)?;
         let measured = self.measured();
-        let replica = self.carrier.as_ref().and_then(|it| it.replica());
+        let replica =
+            (self.account.voter.unheld.take()).or_else(|| self.carrier.as_ref()?.replica());
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
             let slot = if self.is_over(run) { slots } else { 0 };
@@ -162,6 +163,7 @@ impl Node {
             held_off_until,
             account: _,
             playing: _,
+            stood_in: _,
             proposal_saved: _,
             is_save_due: _,
             worked: _,
@@ -254,6 +256,7 @@ impl Node {
             ended_before_boot,
             unpublished,
             held_off_until,
+            stood_in,
             // These are as good as new.
             keys: _,
             salt: _,
@@ -276,7 +279,7 @@ impl Node {
             events: _,
         } = self;
         account.go_back(time);
-        *held_off_until = None;
+        (*held_off_until, *stood_in) = (None, None);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

@@ -72,6 +72,8 @@ pub struct Node {
     discards: crate::Discards,
     /// The run that the carrier is in.
     playing: Option<Run>,
+    /// The last that a standby carrier has played for it.
+    stood_in: Option<Run>,
     /// When this start may go on the air, once it has read a clock.
     held_off_until: Option<Time>,
     /// The last run whose proposal has gone to the disk.
@@ -143,6 +145,7 @@ impl Node {
             now: None,
             in_step: false,
             playing: None,
+            stood_in: None,
             held_off_until: None,
             proposal_saved: None,
             is_save_due: false,
@@ -343,6 +346,7 @@ impl Node {
         for &(run, _) in &saved.cargo.learned {
             (self.events).extend(self.is_over(run).then_some(Event::Learned(run)));
         }
+        self.account.voter.voted = self.account.voter.voted.max(saved.cargo.vote);
         if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
             && saved.cargo.vote == Some(run)
         {

@@ -45,6 +45,9 @@ impl Node {
             // New hardware seeks all that its id has missed, which only its row can tell.
             let last_counted = log.gaps.last().and_then(|it| it.row.run);
             last_counted.inspect(|&it| carrier.seek_from(it + 1));
+            if let Some(it) = (self.account.voter.unheld).take_if(|_| Some(run) > self.stood_in) {
+                carrier.hold_replica(&it);
+            }
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.
@@ -63,7 +66,8 @@ impl Node {
 
     /// Enters the station, and saves the run's proposal, as each falls due.
     pub(super) fn take_part(&mut self) {
-        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing) else {
+        let playing = self.playing.filter(|_| self.playing > self.stood_in);
+        let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
             return;
         };
         let (calendar, account) = (&self.fleet.link().start, &mut self.account);
@@ -103,7 +107,7 @@ impl Node {
         let has_held = proposal.is_some() || is_kept && carrier.sealed_header().is_some();
         let endorsed = (!has_held && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
-        if has_held {
+        if has_held && Some(run) > self.stood_in {
             (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
         }
         carrier.end_run();
@@ -152,6 +156,7 @@ impl Node {
             return;
         }
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
+        let has_failed = has_failed && header.is_some_and(|it| !it.is_void());
         (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
         let report = self.carrier.as_ref().and_then(|it| it.last_report());
         if !report.is_some_and(|it| it.run == run && it.was_alone()) {

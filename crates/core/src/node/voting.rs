@@ -32,7 +32,7 @@ impl Node {
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
     pub(super) fn save_proposal(&mut self) {
         let is_due = self.proposal_saved != self.playing && !self.lacks_named_command();
-        let playing = self.playing.filter(|_| is_due);
+        let playing = (self.playing).filter(|_| is_due && self.playing > self.stood_in);
         let Some((carrier, run)) = self.carrier.as_deref().zip(playing) else {
             return;
         };

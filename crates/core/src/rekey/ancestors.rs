@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::serial::{Serial, number_of};
+use crate::basics::serial::{Serial, number_of};
 
 /// An epoch names no more than this.
 const MOST: usize = 16;

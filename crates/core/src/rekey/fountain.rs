@@ -12,8 +12,8 @@ use raptorq::{
 };
 
 use super::polynomial;
-use super::serial::Serial;
 use crate::basics::IS_SMALL;
+use crate::basics::serial::Serial;
 use crate::wire::pieces::{PIECE_LEN, Piece};
 
 /// The longest announcement.

@@ -16,12 +16,11 @@ mod inbox;
 mod pace;
 mod polynomial;
 mod roll;
-pub(crate) mod serial;
 pub(crate) mod terrain;
 
+pub use crate::basics::serial::{MAX_EPOCH, Serial, serial_of};
 pub use abridge::{abridge, unabridge};
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces};
-pub use serial::{MAX_EPOCH, Serial, serial_of};
 
 use alloc::vec::Vec;
 

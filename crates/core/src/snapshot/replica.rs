@@ -1,12 +1,13 @@
 //! A relay's side of the snapshot. It lays sealed entries on a sealed copy, and can read neither.
 
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
 use super::entry::Standing;
-use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, mark_of};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, mark_of, tells_joining};
 use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
 use crate::chain::{Entrant, Header};
@@ -105,14 +106,14 @@ impl Replica {
         fixed: &[Entrant],
         rows: &[(StationId, &[u8])],
     ) -> Result<Header, WhyNot> {
-        let entries = open_parts(&self.entries(run, rows));
+        let entries = self.under_like_ids(run, rows);
         let (head, _) = (self.snapshot()).next_head(&self.sealed, run, &entries, fixed)?;
         Ok(head.header.expect("a proposal has a run"))
     }
 
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
-        (self.snapshot()).rovers_needed(&self.sealed, &open_parts(&self.entries(run, rows)))
+        (self.snapshot()).rovers_needed(&self.sealed, &self.under_like_ids(run, rows))
     }
 
     /// The proposal with this `header`. Whatever the rovers have sent, there is one, and it has `len` bytes.
@@ -123,6 +124,7 @@ impl Replica {
         entries.retain(|(_, it)| {
             it.entry.snapshot <= self.version() || it.entry.committed <= base.run()
         });
+        entries.retain(|_| !header.is_void());
         let lengths = self.fleet.class().sealed_lengths();
         let mut enclosures = self.base.enclosures.clone();
         enclosures.epoch = self.fleet.epoch();
@@ -256,6 +258,36 @@ impl Replica {
             snapshot,
             enclosures,
         }
+    }
+
+    /// The entries, as the rules of the chain can count them. An alias shows nothing of when its rover joined, so each
+    /// goes under the id of one that joined when it says, or else as late as any.
+    fn under_like_ids(&self, run: Run, rows: &[(StationId, &[u8])]) -> Vec<(StationId, Entry)> {
+        let (link, mut entries) = (self.fleet.link(), self.entries(run, rows));
+        let has_gap = |id| {
+            link.rovers[usize::from(id)]
+                .as_ref()
+                .is_some_and(|it| !it.gap.is_empty())
+        };
+        let mut free = BTreeSet::from_iter(
+            link.ids()
+                .map(|id| (has_gap(id), self.fleet.joined(id), id)),
+        );
+        entries.sort_by_key(|it| !tells_joining(&self.fleet, &it.1.entry));
+        let take = |(_, it): (_, SealedEntry)| {
+            let like = |gap| {
+                free.range((gap, it.joined, 0)..(gap, it.joined + 1, 0))
+                    .next()
+            };
+            let told = like(true)
+                .or(like(false))
+                .filter(|_| tells_joining(&self.fleet, &it.entry));
+            let taken = *told.or(free.last())?;
+            free.remove(&taken).then_some((taken.2, it.entry))
+        };
+        let mut entries = Vec::from_iter(entries.into_iter().filter_map(take));
+        entries.sort_unstable_by_key(|it| it.0);
+        entries
     }
 
     fn entries(&self, run: Run, rows: &[(StationId, &[u8])]) -> Vec<(StationId, SealedEntry)> {

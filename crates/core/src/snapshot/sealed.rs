@@ -24,7 +24,7 @@ pub(super) struct SealedEntry {
     pub entry: Entry,
     /// 0 if the rover has no orders.
     pub bid: u32,
-    /// The epoch in which its hardware joined, if it claims as a newcomer. An alias does not show that.
+    /// The epoch in which its hardware joined, if it [says](tells_joining). An alias does not show that.
     pub joined: u32,
 }
 
@@ -130,7 +130,7 @@ impl SealedEntry {
         let least = fleet.class().sealed_lengths().longest_row;
         let longest = fleet.timetable().map_or(least, |it| it.load().longest_row);
         let age = u64::from(fleet.epoch() - self.joined);
-        let age_bits = number_len(age, u32::BITS) * u32::from(is_newcomer(&self.entry));
+        let age_bits = number_len(age, u32::BITS) * u32::from(tells_joining(fleet, &self.entry));
         let room = OPEN_BITS + 8 * (longest - least) - age_bits as usize;
         self.entry
             .shorten_claim(|it| it.full_bits(&[], run) <= room);
@@ -141,7 +141,7 @@ impl SealedEntry {
         let entry = self.entry.fitted(&[], run, room);
         written(longest, |bits| {
             entry.write_whole(&[], run, bits);
-            if is_newcomer(&entry) {
+            if tells_joining(fleet, &entry) {
                 bits.put_number(age, u32::BITS);
             }
             if has_values(entry.claim) {
@@ -157,7 +157,7 @@ impl SealedEntry {
     pub fn from_bytes(sealed: &Fleet, run: Run, bytes: &[u8]) -> Option<Self> {
         let bits = &mut BitReader::new(bytes);
         let mut entry = Entry::read(&[], run, bits).ok()?;
-        let age = is_newcomer(&entry).then(|| bits.take_number(u32::BITS));
+        let age = tells_joining(sealed, &entry).then(|| bits.take_number(u32::BITS));
         let joined = (sealed.epoch()).checked_sub(age.unwrap_or(Ok(0)).ok()? as u32)?;
         if has_values(entry.claim) {
             for (value, field) in entry.values.iter_mut().zip(sealed.fields()) {
@@ -179,8 +179,9 @@ impl SealedEntry {
     }
 }
 
-fn is_newcomer(entry: &Entry) -> bool {
-    entry.claim.is_some_and(|it| it.is_newcomer)
+/// Any claim does while rovers may have the vote, as at an upgrade, when all of them claim.
+pub(super) fn tells_joining(fleet: &Fleet, entry: &Entry) -> bool {
+    (entry.claim).is_some_and(|it| it.is_newcomer || !fleet.link().floor.is_fixed)
 }
 
 /// The ids that have rows, the number of their columns, and one more than the greatest [`count`](super::count)

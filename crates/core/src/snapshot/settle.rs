@@ -90,7 +90,8 @@ impl Proposal {
         {
             result.insert(RELAYS_DOWN.into(), json!(self.relays_down));
         }
-        (snapshot, decision)
+        let is_void = snapshot.header().is_some_and(|it| it.is_void());
+        (snapshot, decision.filter(|_| !is_void))
     }
 }
 

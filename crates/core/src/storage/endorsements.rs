@@ -1,6 +1,6 @@
-//! The runs whose proposal a rover may have endorsed, though it never held one.
+//! The runs whose proposal a station may have endorsed, though it never held one.
 //!
-//! Another rover may have saved such a proposal. After an epoch with a longer period the run numbers may be
+//! Another may have saved such a proposal. After an epoch with a longer period the run numbers may be
 //! lower, as they are after a wrong clock, and that proposal would then outrank whatever they commit.
 
 use alloc::vec::Vec;
@@ -29,19 +29,39 @@ pub(crate) struct Endorsements {
 impl Endorsements {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let mut all: Self = load(store, Record::Endorsed)?.unwrap_or_default();
-        all.interrupted.extend(all.open.take());
-        if all.interrupted.len() > MOST_INTERRUPTED {
-            // Of the two oldest, the greater stays.
-            let lesser = usize::from(all.interrupted[1] < all.interrupted[0]);
-            all.interrupted.remove(lesser);
-        }
+        all.open.take().inspect(|&it| all.interrupt(it));
         Ok(all)
+    }
+
+    fn interrupt(&mut self, open: (Run, i128)) {
+        self.interrupted.push(open);
+        if self.interrupted.len() > MOST_INTERRUPTED {
+            // Of the two oldest, the greater stays.
+            let lesser = usize::from(self.interrupted[1] < self.interrupted[0]);
+            self.interrupted.remove(lesser);
+        }
+    }
+
+    fn allows(&self, run: Run, calendar: &Start) -> bool {
+        let past = (self.interrupted.iter()).filter(|it| !is_ahead(it, run, calendar));
+        may_enter(run, past.map(|it| it.0).max().max(self.last))
+    }
+
+    /// [`try_open`](Self::try_open), for a run that the node will not end.
+    pub fn try_leave_open(&mut self, run: Run, calendar: &Start, saver: &mut Saver) -> bool {
+        let may_enter = self.allows(run, calendar)
+            && !self.has_any_ahead_of(run, calendar)
+            && self.open.is_none_or(|it| it.0 < run);
+        if may_enter {
+            self.interrupt((run, calendar.ns_of(run)));
+            saver.save_record(encode(Record::Endorsed, self));
+        }
+        may_enter
     }
 
     /// Notes that the rover is about to enter `run`, unless it may not.
     pub fn try_open(&mut self, run: Run, calendar: &Start, saver: &mut Saver) -> bool {
-        let past = (self.interrupted.iter()).filter(|it| !is_ahead(it, run, calendar));
-        let may_enter = may_enter(run, past.map(|it| it.0).max().max(self.last));
+        let may_enter = self.allows(run, calendar);
         if may_enter && self.open.is_none() {
             self.open = Some((run, calendar.ns_of(run)));
             saver.save_record(encode(Record::Endorsed, self));

@@ -33,6 +33,10 @@ pub(crate) struct Voter {
     pub is_copy: bool,
     /// The run of the newest snapshot that it has saved.
     pub newest: Option<Run>,
+    /// That snapshot, if a standby carrier has brought it, until the node's own has it.
+    pub unheld: Option<Vec<u8>>,
+    /// The last run whose vote has had its sync.
+    pub voted: Option<Run>,
 }
 
 /// What a station saves once, before it could first vote, so that a store without it is known to be a lost one.
@@ -98,6 +102,7 @@ impl Voter {
         let zeros = vec![0; longest.saturating_sub(replica.len())];
         saver.save_record(encode(Record::Replica, &Kept::Held(replica, zeros)));
         saver.vote_after(run);
-        (self.behind, self.is_copy, self.newest) = (None, false, Some(run));
+        (self.behind, self.is_copy) = (None, false);
+        (self.newest, self.unheld) = (Some(run), None);
     }
 }

@@ -296,7 +296,10 @@ impl<'a> Air<'a> {
                 (self.standby_carrier, self.stood_in) = (Some((standby_carrier, salt)), Some(run));
             }
         }
-        self.standby_carrier()?.advance(slot);
+        let shared = self.shared;
+        let standby_carrier = self.standby_carrier()?;
+        standby_carrier.advance(slot);
+        shared.update(|state| state.node.vote_through(standby_carrier));
         Some(())
     }
 

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::chain::Header;
+use quiet_mesh_core::chain::{Electorate, Header};
 use quiet_mesh_core::{Class, MAX_EPOCH, Timing};
 
 use super::given::Given;
@@ -61,10 +61,17 @@ impl Roster {
     /// Takes the voters of `parent`, or those of a run that has `committed` since. It fails unless this roster
     /// keeps a quorum of all that may have the vote.
     pub(super) fn keep_voters(&mut self, parent: &Roster, committed: Option<Header>) -> Result<()> {
+        if parent.fence.is_some() && self.fence.is_none() {
+            self.floor = Electorate {
+                is_fixed: true,
+                ..self.link().electorate()
+            };
+            return Ok(());
+        }
         let committed = committed.filter(|it| it.epoch <= parent.epoch);
         let (mut link, mut earlier) = (self.link(), parent.ledger.voters.clone());
         earlier.push(parent.link().electorate());
-        self.ledger.voters = link.take_voters(parent.floor, earlier, committed.as_ref()).context(
+        self.ledger.voters = link.take_voters(parent.link().oldest_voters(), earlier, committed.as_ref()).context(
             "the new epoch might never commit. Change fewer at a time, and show that the last change has committed with --via FOLDER. If the others are gone for good, say `fleet force` on a fence, or go by hand with --without-old-quorum",
         )?;
         self.floor = link.floor;

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use quiet_mesh_client::{RunStatus, Status, Submission};
 use quiet_mesh_core::{Algorithm, Catalog, Field, Member, PhaseKind, Run, StationId, Time};
@@ -205,6 +206,49 @@ fn no_post_hears_that_a_parked_rover_s_algorithm_overruns() {
 #[test]
 fn nor_does_one_in_an_epoch_that_the_rover_has_yet_to_begin() {
     assert_overrun_is_not_heard(true);
+}
+
+#[test]
+fn a_parked_rover_votes_while_its_algorithm_overruns() {
+    let Fenced {
+        mut site,
+        stall,
+        parked,
+    } = Fenced::start(Clock::Virtual, |_| ());
+    let (quorum, fixed) = (site.status(parked).quorum, site.roster.link());
+    let relays = Vec::from_iter(fixed.voters().filter(|&it| it != parked));
+    let held = stall.gate.write();
+    play_in_its_time(&mut site, 0);
+    wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+    relays[quorum - 1..].iter().for_each(|&id| site.stop(id));
+    let writes = |site: &Site| {
+        let metrics = site.client(parked).metrics().unwrap();
+        metrics
+            .lines()
+            .rfind(|it| it.contains("writes_total"))
+            .map(str::to_owned)
+    };
+    let timing = site.timing();
+    let block_of = |kind| (0..).find(|&it| timing.block(it).kind == kind).unwrap();
+    for run in 1..3 {
+        std::thread::sleep(Duration::from_nanos(timing.period_ns));
+        // This channel does not wait for the parked rover's two saves.
+        for block in [block_of(PhaseKind::Contest), block_of(PhaseKind::Count) - 1] {
+            let before = writes(&site);
+            site.play_to(run, timing.block(block).first_slot);
+            wait_until(|| writes(&site) != before);
+        }
+        site.play_through(run);
+        assert_eq!(site.status(relays[0]).last_commit.unwrap().run, run);
+    }
+    drop(held);
+    site.stop(parked);
+    play_in_its_time(&mut site, 3);
+    assert_eq!(
+        site.status(relays[0]).last_commit.unwrap().run,
+        2,
+        "the control"
+    );
 }
 
 /// The change has syncs of its own, for which the next run's first silence is too short.

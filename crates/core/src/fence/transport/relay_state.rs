@@ -45,8 +45,8 @@ pub(super) struct RelayState {
     /// Whether it has heard that the run of that snapshot was decided.
     pub has_committed: bool,
     pub battery: u8,
-    /// The tag and the serial of the one that it would name.
-    pub command: Option<(u16, crate::Serial)>,
+    /// The tag and the name of the one that it would name.
+    pub command: Option<(u16, crate::chain::Named)>,
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,

@@ -1,0 +1,154 @@
+//! Who has the vote, as a fleet is upgraded, chooses among its relays, and loses or gains its fence.
+
+use std::fs;
+use std::ops::Range;
+
+use quiet_mesh_core::{Role, ScheduleKind};
+use quiet_mesh_station::Folder;
+use serde_json::{Value, json};
+
+use crate::field::{VIA, in_the_field};
+use crate::fleet::{Fleet, ROVERS};
+
+impl Fleet {
+    fn stop(&mut self, ids: Range<usize>) {
+        self.stations.retain(|id, _| !ids.contains(id));
+    }
+
+    /// The `count` and `season_sum` that rover 0 tells of `run`, or why that aborted.
+    fn census(&self, run: u64) -> Value {
+        self.play_through(run);
+        let report = json!(self.client(0).run(run).unwrap());
+        match &report["result"] {
+            Value::Null => report["abort"]["reason"].clone(),
+            result => json!([result["count"], result["season_sum"]]),
+        }
+    }
+
+    fn voters(&self) -> Value {
+        self.status(0)["last_commit"]["voters"].take()
+    }
+}
+
+/// `fleet-of-0.14.0.sh` played it through run 16, which counted 255. Rovers 1 and 2 have taken 21,000 since.
+#[test]
+fn the_relays_of_0_14_0_get_the_vote_from_a_quorum_of_its_rovers() {
+    let mut fleet = Fleet::unpacked("fleet-of-0.14.0");
+    fleet.start_channel("virtual");
+    // The last relay is dead, and the others restart before they have seen a run.
+    let (all, relay) = (0..fleet.scenario().stations.len() - 1, ROVERS);
+    all.clone().for_each(|id| fleet.switch_on(id));
+    all.clone().for_each(|id| fleet.await_epoch(id, 4));
+    (relay..all.end).for_each(|id| fleet.restart(id));
+    assert_eq!(fleet.status(relay)["voting"], "votes");
+    fleet.stop(3..7);
+    assert_eq!([17, 18].map(|run| fleet.census(run)), ["too-few-rovers"; 2]);
+    fleet.start_station(3);
+    assert_eq!(fleet.census(19), json!([5, 21_255]));
+    assert_eq!(fleet.result(0, 19)["follows"], 16);
+    assert_eq!(fleet.voters()["is_fixed"], true);
+    fleet.stop(1..ROVERS);
+    assert_eq!(fleet.census(20), json!([1, 21_255]));
+}
+
+#[test]
+fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
+    let mut fleet = in_the_field();
+    let (relay, root) = (ROVERS, fleet.dir().join("fleet"));
+    let folder = Folder::of(&root, relay as u16);
+    let standing = |fleet: &Fleet| {
+        let metrics = fleet.client(relay).metrics().unwrap();
+        let gauge = |name| metrics.contains(&format!("quiet_mesh_{name}{{station=\"{relay}\"}} 1"));
+        let has_alarm = fleet.alarms(relay).contains("no quorum");
+        json!([
+            fleet.status(relay)["voting"],
+            gauge("voting"),
+            gauge("behind"),
+            has_alarm
+        ])
+    };
+    let sound = json!(["votes", true, false, false]);
+    assert_eq!(standing(&fleet), sound);
+    fleet.stop(relay..relay + 1);
+    folder.wipe().unwrap();
+    fleet.start_station(relay);
+    assert_eq!(standing(&fleet), json!(["behind", false, true, true]));
+    // From now on every run needs it.
+    let quorum = fleet.status(0)["quorum"].as_u64().unwrap() as usize;
+    fleet.stop(relay + quorum..usize::MAX);
+    assert_eq!(
+        (fleet.census(2)[1].take(), standing(&fleet)),
+        (json!(255), sound)
+    );
+
+    fleet.stop(relay..relay + 1);
+    let log = folder.path().join("identity/own-entry");
+    fs::remove_file(&log)
+        .and_then(|()| fs::create_dir(&log))
+        .unwrap();
+    fleet.start_station(relay);
+    assert_eq!(fleet.census(3), "too-few-votes");
+    assert_eq!(standing(&fleet), json!(["cannot-save", false, false, true]));
+}
+
+#[test]
+fn a_change_chooses_which_relays_vote() {
+    let mut fleet = in_the_field();
+    let (relays, chosen) = (ROVERS..fleet.stations.len(), ROVERS..ROVERS + 4);
+    fleet.refuses(
+        &format!("fleet voters fleet 8,9,3 {VIA}"),
+        "does not stand in the fence",
+    );
+    let run = fleet.see_through(2, &fleet.change("voters fleet 8,9,10,11"));
+    fleet.play_through(run + 1);
+    assert_eq!(
+        fleet.voters(),
+        json!({"epoch": 1, "is_fixed": true, "quorum": 3})
+    );
+    assert_eq!(fleet.status(chosen.end)["voting"], "no-vote");
+    // The choice outlasts other changes.
+    let run = fleet.see_through(run + 2, &fleet.change("retire fleet 7"));
+    fleet.stop(ROVERS..ROVERS + 2);
+    assert_eq!(fleet.census(run + 1), "too-few-relays");
+    (ROVERS..ROVERS + 2).for_each(|id| fleet.start_station(id));
+    assert_eq!(fleet.census(run + 2), json!([7, 255]));
+    let run = fleet.see_through(run + 3, &fleet.change("voters fleet --all"));
+    fleet.play_through(run + 1);
+    fleet.stop(ROVERS..ROVERS + 2);
+    assert_eq!(fleet.census(run + 2)[1], 255);
+    assert_eq!(fleet.status(0)["voters"], relays.len());
+}
+
+#[test]
+fn a_fleet_loses_its_fence_and_gains_another_with_a_rover_away() {
+    let mut fleet = in_the_field();
+    fleet.stop(7..8);
+    let fenced = fleet.scenario();
+    fleet.change_scenario(|it| {
+        for relay in &mut it.stations[ROVERS..] {
+            (relay.role, relay.duty, relay.colour) = (Role::Retired, None, None);
+        }
+        (it.class.schedule, it.class.fence) = (ScheduleKind::OneSpeaker, None);
+    });
+    let is_in = |fleet: &Fleet, epoch: u32| fleet.status(0)["last_commit"]["epoch"] == epoch;
+    fleet.change("apply fleet mesh --unfenced");
+    let run = fleet.play_until(2..10, |_| is_in(&fleet, 1));
+    assert_eq!(fleet.voters(), json!({"epoch": 1, "quorum": 5}));
+    assert_eq!(fleet.census(run + 1), json!([7, 255]));
+
+    fleet.stop(ROVERS..usize::MAX);
+    fleet.change_scenario(|it| *it = fenced.clone());
+    let relays = Vec::from_iter((ROVERS..fenced.stations.len()).map(|it| it.to_string())).join(",");
+    let first_run = run + 3;
+    fleet.run(&format!("provision mesh --out next --after fleet/epoch-1 {VIA} --first-run {first_run} --reinstate {relays}"));
+    fleet.give(0..7, "next");
+    fleet.play_through(first_run - 1);
+    for id in ROVERS..fenced.stations.len() {
+        fleet.field_hardware(id, "next");
+        fleet.switch_on(id);
+    }
+    fleet.await_all_in(2);
+    let run = fleet.play_until(first_run..first_run + 3, |_| is_in(&fleet, 2));
+    fleet.stop(1..7);
+    assert_eq!(fleet.census(run + 1), json!([1, 255]));
+}
