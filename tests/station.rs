@@ -302,7 +302,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
 
     // The rovers are the first six.
     stations.retain(|id, _| !(6..23).contains(id));
-    let abort = &play_through(dir, 5)["abort"];
+    let abort = &dbg!(play_through(dir, 5))["abort"];
     let told = [
         &abort["reason"],
         &abort["rovers_heard"],

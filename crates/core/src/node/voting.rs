@@ -2,6 +2,8 @@
 
 use super::Node;
 use crate::chain::Disk;
+use crate::snapshot::claim::OWNED_LATELY;
+use crate::snapshot::count;
 use crate::storage::voter::{Loss, Voter};
 use crate::{Store, StoreError, Time};
 
@@ -50,8 +52,12 @@ impl Node {
             (None, Some(proposal)) if self.fleet.may_vote(self.id) => {
                 account.save_proposal(proposal)
             }
-            (None, Some(_)) => {
-                self.is_save_due = account.is_logging(run) || account.saver.has_failed()
+            (None, Some(proposal)) => {
+                self.is_save_due = account.is_logging(run) || account.saver.has_failed();
+                // So long after its last commit, a claim can name this entry only by its snapshot.
+                if run >= count(account.committed) + OWNED_LATELY - 1 {
+                    account.save_proposal(proposal);
+                }
             }
             (None, None) => return,
         }

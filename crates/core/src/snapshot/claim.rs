@@ -11,7 +11,7 @@ use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len};
 const RUNS_BITS: u32 = 6;
 const MOST_RUNS: Run = (1 << RUNS_BITS) - 1;
 /// From this value on, [`Basis::owned`] counts back from the run under way.
-const OWNED_LATELY: Run = MOST_RUNS - 3;
+pub(crate) const OWNED_LATELY: Run = MOST_RUNS - 3;
 
 /// This one says that the owner has entered the run of the rover's snapshot.
 const OWNED_SNAPSHOT: Run = MOST_RUNS;

@@ -160,6 +160,8 @@ fn a_fence_that_loses_every_disk_at_night_waits_for_every_rover() {
     shift(&mut sim, 1..ROVERS);
     assert_eq!([census(&mut sim), census(&mut sim)], [None; 2]);
     shift(&mut sim, 0..ROVERS);
+    // The first tells the others which snapshot to make way for.
+    sim.play_run(&mut ());
     assert_eq!(census(&mut sim), Some([12, 1_005]));
 }
 
