@@ -300,9 +300,9 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
-    // The rovers are the first six.
-    stations.retain(|id, _| !(6..23).contains(id));
-    let abort = &dbg!(play_through(dir, 5))["abort"];
+    // Six rovers are left, and ten of the twenty relays.
+    stations.retain(|&id, _| id < 6 || (16..26).contains(&id));
+    let abort = &play_through(dir, 5)["abort"];
     let told = [
         &abort["reason"],
         &abort["rovers_heard"],

@@ -45,11 +45,14 @@ fn the_relays_of_0_14_0_get_the_vote_from_its_rovers() {
     assert_eq!([17, 18].map(|run| fleet.census(run)), ["too-few-rovers"; 2]);
     // Unpacked folders are copies, so it takes all of them.
     (3..7).for_each(|id| fleet.start_station(id));
-    assert_eq!(fleet.census(19), json!([8, 21_255]));
+    assert_eq!(
+        [19, 20].map(|run| fleet.census(run)),
+        [json!([0, 255]), json!([8, 21_255])]
+    );
     assert_eq!(fleet.result(0, 19)["follows"], 16);
     assert_eq!(fleet.voters()["is_fixed"], true);
     fleet.stop(1..ROVERS);
-    assert_eq!(fleet.census(20), json!([1, 21_255]));
+    assert_eq!(fleet.census(21), json!([1, 21_255]));
 }
 
 #[test]
