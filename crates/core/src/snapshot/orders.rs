@@ -96,7 +96,7 @@ pub(crate) enum Item<'a> {
 }
 
 /// What one station sends in one run.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Bundle {
     pub(super) letters: Vec<Letter>,
     pub(super) notes: Vec<Note>,
@@ -104,6 +104,9 @@ pub(crate) struct Bundle {
     /// the bid alone.
     #[serde(skip)]
     pub(super) since: Run,
+    /// Whether a run carries only those letters whose addressees have entered it. That travels only on a fence.
+    #[serde(skip)]
+    pub(super) is_only_if_heard: bool,
 }
 
 impl Letter {
@@ -164,7 +167,13 @@ impl Bundle {
             letters,
             notes,
             since,
+            is_only_if_heard: false,
         })
+    }
+
+    pub fn only_if_heard(mut self) -> Self {
+        self.is_only_if_heard = true;
+        self
     }
 
     /// If it was due in a run that carried no order, either it or a better bid did not arrive. One that

@@ -86,8 +86,11 @@ impl RowCipher {
     ) -> (Vec<u8>, Option<(u32, Vec<u8>)>) {
         let bundle = bundle.zip(bid_field(&self.fleet)).map(|(it, field)| {
             let widest = self.widest_id();
-            let padded = len_of(&(run, widest, it.with_only(widest))).next_multiple_of(BUNDLE_STEP);
-            let bytes = self.own.seal(Kind::Bundle, &(run, id, it), padded);
+            let padded =
+                len_of(&(run, widest, it.with_only(widest), true)).next_multiple_of(BUNDLE_STEP);
+            let bytes = self
+                .own
+                .seal(Kind::Bundle, &(run, id, it, it.is_only_if_heard), padded);
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
@@ -262,8 +265,10 @@ impl RowCipher {
             }
         }
         for bytes in &step.bundles {
-            let opened: Option<(Run, StationId, Bundle)> = sealing.open(Kind::Bundle, bytes);
-            if let Some((_, from, bundle)) = opened.filter(|it| it.0 == run) {
+            let opened: Option<(Run, StationId, Bundle, bool)> = sealing.open(Kind::Bundle, bytes);
+            if let Some((_, from, mut bundle, only_if_heard)) = opened.filter(|it| it.0 == run) {
+                let is_heard = |to| standings.iter().any(|it| Some(it.0) == to);
+                (bundle.letters).retain(|it| !only_if_heard || is_heard(it.to));
                 (owed.letters).extend(bundle.letters.into_iter().map(|it| (from, it)));
                 (owed.notes).extend(bundle.notes.into_iter().map(|it| (from, it)));
             }

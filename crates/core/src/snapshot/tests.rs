@@ -145,8 +145,7 @@ fn two_orders_with_one_bid_make_proposals_with_different_digests() {
         }];
         Bundle {
             letters,
-            notes: Vec::new(),
-            since: 0,
+            ..Bundle::default()
         }
     };
     let bid = bundle(0).bid(&fleet, 0);

@@ -423,7 +423,7 @@ fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
             let bundle = Bundle {
                 letters: vec![letter],
                 notes: vec![receipt],
-                since: run,
+                ..Bundle::default()
             };
             let (_, sealed) = table
                 .row_cipher
@@ -540,7 +540,7 @@ fn a_relay_has_no_row_cipher_and_equal_values_look_unalike() {
     );
 }
 
-/// The proposal of all rovers, if it must be so many bytes shorter than the whole one.
+/// The proposal of all rovers, if it has so many bytes less than the whole one needs.
 fn cut_by(table: &mut Table, bytes: usize) -> Proposal {
     table.len = 1 << 20;
     let whole = table.draft(|_| true).0;
@@ -552,11 +552,15 @@ fn cut_by(table: &mut Table, bytes: usize) -> Proposal {
 #[test]
 fn a_first_proposal_keeps_as_much_of_each_salt_as_it_has_room_for() {
     let table = &mut Table::new(800, &["census"], 0);
-    for bits in [16usize, 12, 7] {
-        let snapshot = cut_by(table, (100 * (16 - bits)).saturating_sub(50)).snapshot;
+    for (bytes, bits) in [(0, 16), (350, 12), (850, 7)] {
+        let snapshot = cut_by(table, bytes).snapshot;
         let is_of =
             |id, flipped| (snapshot.row(id).name.salt).is_of(mix(0, id.into()) as u16 ^ flipped);
-        assert!((0..800).all(|id| is_of(id, 0) && !is_of(id, 1 << (16 - bits))));
+        assert!(
+            (0..800).all(|id| is_of(id, 0) && !is_of(id, 1 << (16 - bits))),
+            "{bits}: {:?}",
+            snapshot.row(0).name.salt
+        );
     }
 }
 
@@ -564,6 +568,8 @@ fn a_first_proposal_keeps_as_much_of_each_salt_as_it_has_room_for() {
 fn a_proposal_that_lacks_room_puts_some_claims_off_and_leaves_their_rows() {
     let table = &mut Table::new(200, &["census"], 0);
     (0..120).for_each(|_| _ = table.play(|_| true));
+    table.snapshot.rows.forget_salts((0..200).collect(), 0);
+    table.hand_in();
     let snapshot = cut_by(table, 20).snapshot;
     let put_off =
         Vec::from_iter((0..200).filter(|&id| snapshot.row(id).name.run != snapshot.run()));
@@ -589,6 +595,7 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
             run: 0,
             stage: Stage::Arrived { unconfirmed: 0 },
         }));
+    table.snapshot.rows.forget_salts((0..40).collect(), 0);
     table.hand_in();
     let [whole, cut] = [0, 10].map(|bytes| {
         let proposal = cut_by(table, bytes);

@@ -155,7 +155,9 @@ impl Record {
             Some((content @ [format, value @ ..], &sum)) if checksum(self, content) == sum => {
                 match (*format, is_json(self)) {
                     (..=FORMAT_VERSION, true) => serde_json::from_slice(value).ok(),
-                    (FORMAT_VERSION, false) if self != Record::Outbox => {
+                    (FORMAT_VERSION, false)
+                        if !matches!(self, Record::Outbox | Record::OrderLog) =>
+                    {
                         postcard::from_bytes(value).ok()
                     }
                     (OLDEST_READ..=FORMAT_VERSION, false) => {

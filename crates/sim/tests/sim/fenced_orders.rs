@@ -100,8 +100,7 @@ fn distant_rovers_that_sleep_between_runs_pass_on_a_result() {
 
 /// Any two of the three shifts are on together for one run at a time.
 #[test]
-#[should_panic(expected = "results were never learned")]
-fn known_issue_rovers_in_three_shifts_learn_the_results_that_they_miss() {
+fn rovers_in_three_shifts_learn_the_results_that_they_miss() {
     let mut sim = start(&mut canyon(6, 1_000.0, 1));
     for run in 3..40 {
         let is_off = |id: &u16| u64::from(*id) % 3 == run % 3;
@@ -114,7 +113,7 @@ fn known_issue_rovers_in_three_shifts_learn_the_results_that_they_miss() {
     let lacks = |&(id, run): &(u16, u64)| {
         committed(&sim, id, run).is_none() && learned(&sim, id, run).is_none()
     };
-    let pairs = (0..6).flat_map(|id| (3..12).map(move |run| (id, run)));
+    let pairs = (0..6).flat_map(|id| (3..24).map(move |run| (id, run)));
     assert!((3..12).all(|run| (0..6).any(|id| committed(&sim, id, run).is_some())));
     let lacked = pairs.filter(lacks).count();
     assert!(lacked == 0, "{lacked} results were never learned");

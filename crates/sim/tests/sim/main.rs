@@ -25,6 +25,7 @@ mod repeats;
 mod roots;
 mod rosters;
 mod season;
+mod shifts;
 mod sinr;
 mod snapshot;
 mod tap;

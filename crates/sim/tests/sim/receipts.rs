@@ -282,3 +282,41 @@ fn a_receipt_and_a_withdrawal_change_nothing_that_a_post_hears() {
     });
     assert_eq!(quiet, busy);
 }
+
+/// No rover commits the run that carries it, so its addressee only learns that run as the next withdraws it.
+#[test]
+fn nor_is_one_whose_addressee_has_only_learned_it() {
+    let mut sim = fleet(8, ALL);
+    play(&mut sim);
+    let run = send(&mut sim, None);
+    play_until_decided(&mut sim);
+    restart_all(&mut sim);
+    sim.play_run(&mut ());
+    sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
+    for _ in 0..4 {
+        play(&mut sim);
+        assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Withdrawn));
+    }
+    assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+}
+
+#[test]
+fn nor_one_whose_sender_has_lost_its_disk_since_the_receipt() {
+    for mut sim in [camp(), fleet(8, ALL)] {
+        let run = send(&mut sim, None);
+        (0..4).for_each(|_| _ = play(&mut sim));
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+        restart_with(&mut sim, 0, Default::default());
+        let again = Order {
+            given: Some(run),
+            ..order("a", Some(7), 14)
+        };
+        sim.order(0, again).unwrap();
+        sim[0].call(|node, _| node.withdraw(OrderId::of_key("a")));
+        for apart in [7..8, 7..8, 7..8, 7..8, 7..8, 0..0, 0..0, 0..0] {
+            play_without(&mut sim, apart);
+            assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Withdrawn));
+        }
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+    }
+}

@@ -13,10 +13,16 @@ use crate::fence::timetable::Timetable;
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Batch, Bundle, Entry, RowCipher, Snapshot, hash};
 use crate::wire::blob::OVERHEAD;
+use crate::wire::mix::mix;
 use crate::{Decision, Fleet, Keys, Run, StationId, TAG_LEN};
 
 /// The key of results has their ask's first run above so many bits, in which others with that run differ.
 const RESULTS_SHIFT: u32 = 24;
+
+/// An ask that is not repeated is answered for about so many more runs, since shifts may share only one at
+/// a time. A lot ends that, which needs no count on the disk.
+const UNHEARD_RUNS: u64 = 4;
+const MOST_UNHEARD: usize = 8;
 
 /// The grades of urgency that tell newer snapshots from older.
 const SNAPSHOT_GRADES: u64 = 2;
@@ -40,6 +46,8 @@ pub(super) struct Member {
     is_stale: bool,
     /// The decisions that others have asked for, and those that it offers in this run.
     pub asked: Vec<Range<Run>>,
+    /// So many of those, the last, are from askers that have since been away.
+    unheard: usize,
     answered: Vec<Run>,
     /// Those that were delivered after the asks were made.
     delivered: Vec<Run>,
@@ -61,6 +69,7 @@ impl Member {
             bundle: None,
             is_stale: false,
             asked: Vec::new(),
+            unheard: 0,
             delivered: Vec::new(),
             answered: Vec::new(),
         })
@@ -115,13 +124,19 @@ impl Member {
             let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
             blob_buffer.offer(Kind::Orders.label(key), bytes);
         }
+        let fresh = self.asked[..self.asked.len() - self.unheard].iter();
+        fresh
+            .cloned()
+            .flatten()
+            .find(|it| self.archive.get(*it).is_some() && !self.delivered.contains(it))?;
         self.offer_results(blob_buffer)
     }
 
     /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.
-    pub fn answer(&mut self, ask: Ask, blob_buffer: &mut BlobBuffer) {
+    pub fn answer(&mut self, ask: Option<Ask>, blob_buffer: &mut BlobBuffer) {
         if self.answered.is_empty() {
-            self.asked = Vec::from([ask.runs(self.run, &self.archive.numbering)]);
+            let runs = ask.map(|it| it.runs(self.run, &self.archive.numbering));
+            self.asked.splice(..0, runs);
             self.offer_results(blob_buffer);
         }
     }
@@ -207,7 +222,12 @@ impl Member {
             .map(|it| it.stretches(self.run, &self.archive.numbering));
         let mut asks = Vec::from_iter(asks);
         asks.sort_unstable_by_key(|it| (span(it), hash(it)));
-        self.asked = asks.concat();
+        let mut unheard = core::mem::replace(&mut self.asked, asks.concat());
+        let is_repeated = |old: &Range<Run>| self.asked.iter().any(|it| it.contains(&old.start));
+        unheard.retain(|it| !is_repeated(it) && !mix(self.run, 0).is_multiple_of(UNHEARD_RUNS));
+        unheard.truncate(MOST_UNHEARD);
+        self.unheard = unheard.len();
+        self.asked.extend(unheard);
         let row_cipher = self.row_cipher.as_ref()?;
         for batch in blob_buffer
             .whole(Kind::Results)

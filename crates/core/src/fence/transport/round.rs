@@ -205,10 +205,8 @@ impl Round {
             }
             Player::Rover(rover) => {
                 rover.begin(&block);
-                if let (Stage::Blobs, Some(member), Some(ask)) =
-                    (block.stage, member, Ask::from_bytes(&rover.asked))
-                {
-                    member.answer(ask, &mut rover.blob_buffer);
+                if let (Stage::Blobs, Some(member)) = (block.stage, member) {
+                    member.answer(Ask::from_bytes(&rover.asked), &mut rover.blob_buffer);
                 }
                 if block.stage != Stage::Delivery || rover.awaits_delivery {
                     self.voices.tune_in(block.stage, rover.listeners());

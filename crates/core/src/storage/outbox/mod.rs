@@ -4,6 +4,7 @@ pub(crate) mod moments;
 pub(crate) mod order;
 mod order_log;
 mod owed;
+mod withdrawals;
 
 use alloc::collections::VecDeque;
 use alloc::string::String;
@@ -21,7 +22,8 @@ use crate::snapshot::orders::{Item, Letter, Moment, Note, Receipt, content};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::{encode, load};
-use crate::{Decision, Fleet, OrderId, Record, Run, StationId, Store, StoreError};
+use crate::wire::mix::mix;
+use crate::{Decision, Fleet, KEPT_RUNS, OrderId, Record, Run, StationId, Store, StoreError};
 
 /// The most orders whose fate a station remembers once they no longer wait.
 const MAX_ENDED: usize = 1024;
@@ -43,6 +45,8 @@ pub(crate) struct Outbox {
     taken_before: Vec<OrderId>,
     /// Who has said that it holds each open order to all. The snapshot has room to count only a few at once.
     holders: Vec<(OrderId, Holders)>,
+    /// The latest orders for this rover alone. A sender that has lost its disk may withdraw one.
+    received: VecDeque<Receipt>,
     /// It has a record of its own.
     #[serde(skip)]
     log: OrderLog,
@@ -259,8 +263,10 @@ impl Outbox {
                 && is_due(&it.letter, it.carried)
                 && !it.may_have_been_withdrawn(sender)
         });
-        let open =
-            open.filter_map(|it| Some((it.waits_since(sender, run)?, Item::Letter(&it.letter))));
+        let (due, open) = (
+            open.clone(),
+            open.filter_map(|it| Some((it.waits_since(sender, run)?, Item::Letter(&it.letter)))),
+        );
         let broadcasts = (latest.log.broadcasts.iter())
             .filter(|it| it.lacks_result && !is_open(&it.letter) && is_due(&it.letter, None))
             .map(|it| (run + 1, Item::Letter(&it.letter)));
@@ -268,6 +274,7 @@ impl Outbox {
             snapshot
                 .dispatches_of(id, content)
                 .any(Dispatch::is_withdrawal)
+                || self.log.withdrawals.is_committed(content)
         };
         let withdrawals = (self.ended.iter())
             .filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it.content))
@@ -284,10 +291,22 @@ impl Outbox {
         let waiting = Vec::from_iter(open.chain(broadcasts).chain(notes));
         // A bundle has one bid, so a repeat beside an order that waits would take more than spare room.
         let is_spare = waiting.iter().all(|it| it.0 > run);
-        Bundle::fill(
-            fleet,
-            waiting.into_iter().filter(|it| is_spare || it.0 <= run),
-        )
+        let waiting = waiting.into_iter().filter(|it| is_spare || it.0 <= run);
+        Bundle::fill(fleet, waiting).or_else(|| {
+            // Two shifts may share a single run, in which the sender cannot yet know that the addressee is there.
+            let may_return = |to| {
+                snapshot
+                    .last_heard(fleet, to)
+                    .is_some_and(|it| run <= it + KEPT_RUNS)
+            };
+            let due =
+                due.filter(|it| fleet.fence().is_some() && it.letter.to.is_some_and(may_return));
+            let mut due = Vec::from_iter(due.map(|it| &it.letter));
+            due.sort_by_key(|it| it.to.map(|to| mix(run, to.into())));
+            let bundle =
+                Bundle::fill(fleet, due.into_iter().map(|it| (run + 1, Item::Letter(it))))?;
+            Some(bundle.only_if_heard())
+        })
     }
 
     /// Takes the orders in the result of `run`, which rover `id` is saving before `next_run`. Returns
@@ -309,6 +328,10 @@ impl Outbox {
                 is_for_all: order.to.is_none(),
             };
             self.owed.add(next_run, receipt);
+            if !receipt.is_for_all && self.received.iter().all(|it| it.content != receipt.content) {
+                self.received.push_back(receipt);
+                (self.received).drain(..self.received.len().saturating_sub(MAX_WAITING));
+            }
             if order.from == id {
                 self.log.hold_result(receipt.content, run);
             }
@@ -320,12 +343,7 @@ impl Outbox {
     /// Takes what a committed `proposal` says. The sender holds the snapshot that it leaves, and its commit
     /// `before` was the last.
     pub fn settle(&mut self, sender: Sender<'_>, proposal: &Proposal, before: Option<Run>) {
-        let Sender {
-            fleet,
-            id,
-            snapshot,
-            ..
-        } = sender;
+        let Sender { id, snapshot, .. } = sender;
         for dispatch in snapshot.dispatches(id) {
             match dispatch.unconfirmed() {
                 Some(unconfirmed) => self.deliver(dispatch, unconfirmed),
@@ -336,20 +354,7 @@ impl Outbox {
             }
             self.count_holders(sender, dispatch);
         }
-        for withdrawal in snapshot.dispatches(id).filter(|it| it.is_withdrawal()) {
-            // An order is still open if a log that is lost withdrew it.
-            self.end(OrderFate::Withdrawing, |it| {
-                it.letter.content() == withdrawal.content
-            });
-            let mut others = snapshot.dispatches_of(id, withdrawal.content);
-            if !others
-                .any(|it| !it.is_withdrawal() && snapshot.expects_receipt(fleet, it.to, it.run))
-            {
-                self.amend(OrderFate::Withdrawn, |it| {
-                    (it.content, it.fate) == (withdrawal.content, OrderFate::Withdrawing)
-                });
-            }
-        }
+        self.settle_withdrawals(sender, proposal.follows().filter(|&it| Some(it) > before));
         let (next_run, forgotten) = (count(snapshot.run()), snapshot.forgotten_receipts());
         self.end(OrderFate::Unknown, |it| {
             // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
@@ -358,7 +363,42 @@ impl Outbox {
             may_have_missed_receipt || it.may_have_been_withdrawn(sender)
         });
         self.owed.settle(id, proposal, snapshot);
+        for &receipt in &self.received {
+            let mut dispatches = snapshot.dispatches_of(receipt.from, receipt.content);
+            if dispatches.any(|it| it.is_withdrawal() && Some(it.run) > before) {
+                self.owed.add(next_run, receipt);
+            }
+        }
         self.log.age(next_run);
+    }
+
+    /// The sender has `missed` the run that this one follows, or none.
+    fn settle_withdrawals(&mut self, sender: Sender<'_>, missed: Option<Run>) {
+        let (fleet, snapshot) = (sender.fleet, sender.snapshot);
+        if !self.open.is_empty() || !self.log.withdrawals.is_empty() {
+            self.log.withdrawals.missed = self.log.withdrawals.missed.max(missed);
+        }
+        let withdrawn = snapshot
+            .dispatches(sender.id)
+            .filter(|it| it.is_withdrawal());
+        let withdrawn = Vec::from_iter(withdrawn.map(|it| (it.content, it.run)));
+        // An order is still open if a log that is lost withdrew it.
+        self.end(OrderFate::Withdrawing, |it| {
+            withdrawn.iter().any(|own| own.0 == it.letter.content())
+        });
+        let is_withdrawing = |content| {
+            (self.ended.iter()).any(|it| (it.content, it.fate) == (content, OrderFate::Withdrawing))
+        };
+        for content in (self.log.withdrawals).settle((fleet, snapshot), withdrawn, is_withdrawing) {
+            let mut others = snapshot.dispatches_of(sender.id, content);
+            if !others
+                .any(|it| !it.is_withdrawal() && snapshot.expects_receipt(fleet, it.to, it.run))
+            {
+                self.amend(OrderFate::Withdrawn, |it| {
+                    (it.content, it.fate) == (content, OrderFate::Withdrawing)
+                });
+            }
+        }
     }
 
     /// Adds the holders that a `dispatch` shows to those that earlier ones have.
@@ -468,6 +508,10 @@ impl Outbox {
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
     pub fn withdraw(&mut self, id: OrderId, lineage: &mut Lineage) {
+        if let Some(it) = self.open.iter().find(|it| it.letter.id == id) {
+            let may_have_gone = it.carried.is_some() || self.taken_before.contains(&id);
+            self.log.withdrawals.add(&it.letter, may_have_gone);
+        }
         self.end(OrderFate::Withdrawing, |it| it.letter.id == id);
         self.amend(OrderFate::Withdrawing, |it| {
             it.id == id && !it.is_delivered()

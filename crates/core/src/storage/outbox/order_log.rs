@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::order::{OrderFate, Summary};
+use super::withdrawals::Withdrawals;
 use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
@@ -22,6 +23,7 @@ pub(super) struct OrderLog {
     /// That of the first new order after the latest restart, if it was of the same period.
     pub first_after_start: Option<Moment>,
     pub broadcasts: Vec<Broadcast>,
+    pub withdrawals: Withdrawals,
 }
 
 /// An order to all that is delivered, though some rovers did not say so. They learn it with the result of its

@@ -1,0 +1,239 @@
+//! Rovers that work in shifts on a fence, with nights in which none is on.
+
+use std::ops::Range;
+
+use quiet_mesh_core::{Catalog, Fleet, Order, OrderFate, Role, Run, StationId};
+use quiet_mesh_sim::{Power, Sim, player};
+use serde_json::{Value, json};
+
+use crate::fence::canyon;
+use crate::fleets::*;
+
+struct Crew {
+    sim: Sim,
+    rovers: StationId,
+    list: &'static str,
+    /// All that the rovers have added.
+    sum: u64,
+}
+
+impl Crew {
+    /// Every rover has been in one run.
+    fn new(rovers: StationId, length_m: f64, list: &'static str) -> Crew {
+        let mut scenario = canyon(rovers.into(), length_m, 1);
+        let algorithm = resolve(Catalog::default(), list);
+        scenario.class.fit(&*algorithm);
+        scenario.fit_fence().unwrap();
+        let sim = Sim::new(&player::setup(&scenario, algorithm, 1).unwrap());
+        let mut crew = Crew {
+            sim,
+            rovers,
+            list,
+            sum: 0,
+        };
+        crew.work(0..rovers, 1);
+        crew
+    }
+
+    /// Leaves only these rovers on.
+    fn switch(&mut self, on: Range<StationId>) {
+        for id in (0..self.rovers)
+            .filter(|&id| self.sim.fleet().is_rover(id))
+            .collect::<Vec<_>>()
+        {
+            match (on.contains(&id), self.sim.power(id)) {
+                (true, Power::Down) => self.sim.restart(id).unwrap(),
+                (false, _) => self.sim.crash(id),
+                _ => {}
+            }
+        }
+    }
+
+    /// Each of these rovers adds to its tally before each run, which must count them all. Returns the last result.
+    #[track_caller]
+    fn work(&mut self, on: Range<StationId>, runs: Run) -> Value {
+        self.switch(on.clone());
+        let mut result = Value::Null;
+        for _ in 0..runs {
+            for id in on.clone() {
+                add(&mut self.sim, id, 1 + u32::from(id));
+                self.sum += 1 + u64::from(id);
+            }
+            result = play(&mut self.sim);
+            let told = ["count", "season_sum"].map(|key| result[key].as_u64().unwrap());
+            assert_eq!(
+                told,
+                [on.len() as u64, self.sum],
+                "{on:?} after {}",
+                result["follows"]
+            );
+        }
+        result
+    }
+
+    /// Begins an epoch with new keys, which only the relays are up for.
+    fn retire(&mut self, id: StationId) {
+        let last = self.sim.fleet().clone();
+        let (mut link, mut roles) = (last.link().clone(), last.roles().to_vec());
+        (roles[usize::from(id)], link.rovers[usize::from(id)]) = (Role::Retired, None);
+        link.number += 1;
+        let (algorithm, fence) = (
+            resolve(Catalog::default(), self.list),
+            last.fence().unwrap(),
+        );
+        let next = Fleet::fenced(
+            last.class().clone(),
+            link.number,
+            roles,
+            algorithm,
+            fence.clone(),
+        );
+        self.sim.begin_epoch(next.unwrap().in_epoch(link));
+        (last.link().voters()).for_each(|id| self.sim.succeed(id).unwrap());
+    }
+
+    fn night(&mut self, runs: Run) {
+        self.switch(0..0);
+        let relay = self.sim.fleet().link().voters().next().unwrap();
+        for _ in 0..runs {
+            let run = self.sim.play_run(&mut ());
+            assert_eq!(
+                self.sim.node(relay).unwrap().last_commit().map(|it| it.run),
+                Some(run)
+            );
+        }
+    }
+}
+
+#[test]
+fn shifts_of_800_280_30_and_1_are_counted_in_their_first_runs() {
+    let mut crew = Crew::new(800, 30_000.0, "census sites orders");
+    crew.switch(0..280);
+    (0..280).for_each(|id| set(&mut crew.sim, id, "site", 1 + u32::from(id)));
+    let sites = crew.work(0..280, 1)["sites"].clone();
+    assert_eq!(sites.as_object().unwrap().len(), 280);
+    for (on, night) in [(280..560, 0), (550..580, 2), (799..800, 1), (0..800, 1)] {
+        crew.night(night);
+        assert_eq!(crew.work(on, 1)["sites"], sites);
+    }
+}
+
+/// In each run a site passes to a rover that the next run lacks, so no rover of that run holds its state.
+#[test]
+fn rovers_that_each_work_one_run_alone_lose_no_step() {
+    let mut crew = Crew::new(12, 1_000.0, "census sites:40 vote");
+    let mut sites = json!({});
+    for (turn, id) in (0..30).zip((0..12).cycle()) {
+        crew.night(turn % 3);
+        crew.switch(id..id + 1);
+        set(&mut crew.sim, id, "site", 1 + turn as u32);
+        sites
+            .as_object_mut()
+            .unwrap()
+            .retain(|_, holder| *holder != id);
+        sites[(1 + turn).to_string()] = id.into();
+        assert_eq!(crew.work(id..id + 1, 1)["sites:40"], sites);
+    }
+}
+
+#[test]
+fn a_night_unseats_no_coordinator_and_frees_no_site_and_its_runs_count_nobody() {
+    let mut crew = Crew::new(12, 1_000.0, "census sites:2");
+    set(&mut crew.sim, 5, "site", 9);
+    crew.work(4..8, 2);
+    // They hear the runs, and start too late to enter them.
+    for _ in 0..4 {
+        crew.switch(0..0);
+        crew.sim.step(&mut ());
+        crew.switch(0..1);
+        let result = play(&mut crew.sim);
+        assert_eq!(
+            (&result["count"], &result["coordinator"]),
+            (&json!(0), &Value::Null)
+        );
+        assert_eq!(
+            (&result["season_sum"], &result["sites:2"]),
+            (&json!(crew.sum), &json!({"9": 5}))
+        );
+    }
+    assert_eq!(crew.work(0..2, 2)["sites:2"], json!({"9": 5}));
+    assert_eq!(crew.work(0..2, 1)["sites:2"], json!({}));
+}
+
+#[test]
+fn a_shift_is_counted_at_once_after_a_week_with_two_thefts() {
+    let mut crew = Crew::new(12, 1_000.0, "census sites orders");
+    set(&mut crew.sim, 11, "site", 9);
+    crew.work(6..12, 2);
+    for stolen in [4, 5] {
+        crew.night(504);
+        crew.retire(stolen);
+    }
+    crew.night(1);
+    assert_eq!(crew.sim.fleet().roles()[4..6], [Role::Retired; 2]);
+    assert_eq!(crew.work(0..4, 1)["sites"], json!({"9": 11}));
+    crew.work(6..12, 1);
+}
+
+#[test]
+fn a_receipt_waits_out_a_night_of_any_length() {
+    let mut crew = Crew::new(12, 1_000.0, "census orders");
+    let run = crew.sim.time().next_run();
+    let sent = Order {
+        last_run: Some(run),
+        ..order("a", Some(7), 14)
+    };
+    crew.sim.order(0, sent).unwrap();
+    crew.work(0..12, 1);
+    crew.night(100);
+    crew.work(0..4, 20);
+    assert_eq!(fate(&crew.sim, 0, "a"), Some(OrderFate::Carried(run)));
+    crew.work(6..8, 1);
+    crew.night(100);
+    crew.work(0..1, 1);
+    assert_eq!(fate(&crew.sim, 0, "a"), delivered(run, 0));
+}
+
+#[test]
+fn an_order_crosses_to_a_shift_that_shares_one_run_and_is_in_no_result_meanwhile() {
+    let mut crew = Crew::new(12, 3_000.0, "census orders");
+    crew.work(0..4, 1);
+    crew.sim.order(0, order("a", Some(7), 14)).unwrap();
+    crew.work(0..4, 1);
+    assert!((0..40).all(|_| crew.work(0..4, 1)["orders"] == json!([])));
+    assert_eq!(crew.work(0..8, 1)["orders"][0]["to"], 7);
+    let run = crew.sim.time().next_run() - 1;
+    crew.work(4..8, 40);
+    crew.night(3);
+    crew.work(0..4, 1);
+    assert_eq!(fate(&crew.sim, 0, "a"), delivered(run, 0));
+}
+
+/// The snapshot has room to count the holders of two orders at a time, and of none for as long as a shift.
+#[test]
+fn receipts_for_orders_to_all_add_up_over_shifts_that_are_each_too_few() {
+    let mut crew = Crew::new(600, 12_000.0, "census orders");
+    let keys = ["a", "b", "c", "d", "e"];
+    crew.switch(0..200);
+    (keys.iter()).for_each(|key| crew.sim.order(199, order(key, None, 14)).unwrap());
+    crew.work(0..200, 6);
+    assert_eq!(crew.work(0..200, 1)["orders"], json!([]));
+    assert!(matches!(
+        fate(&crew.sim, 199, "e"),
+        Some(OrderFate::Carried(_))
+    ));
+    crew.work(199..400, 7);
+    for key in keys {
+        let told = fate(&crew.sim, 199, key);
+        assert!(
+            matches!(
+                told,
+                Some(OrderFate::Delivered {
+                    unconfirmed: 200,
+                    ..
+                })
+            ),
+            "{key}: {told:?}"
+        );
+    }
+}
