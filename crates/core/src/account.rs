@@ -250,6 +250,9 @@ impl Account {
     /// What the rover brings to `run`, once the log has that.
     pub fn enter(&mut self, run: Run) -> Option<(Entry, Option<Bundle>)> {
         self.saver.lineage.note_clock(run);
+        if (self.outbox).note_doubt(self.in_touch.filter(|&it| Some(it) > self.committed)) {
+            (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record_later(it));
+        }
         let (fleet, keeper) = (&*self.fleet, &self.saver.keeper);
         if self.is_logging(run) {
             return None;

@@ -156,10 +156,6 @@ impl Proposal {
         self.snapshot.run().expect("a proposal has a run")
     }
 
-    pub fn follows(&self) -> Option<Run> {
-        self.follows
-    }
-
     /// How many rovers it counts or grants a claim.
     pub fn entrants(&self, fleet: &Fleet) -> usize {
         let is_member = |&id: &StationId| self.snapshot.rows.run(id) == self.snapshot.run();

@@ -128,8 +128,9 @@ impl Replica {
         let lengths = self.fleet.class().sealed_lengths();
         let mut enclosures = self.base.enclosures.clone();
         enclosures.epoch = self.fleet.epoch();
-        let states = inputs.states.iter();
-        (states.filter(|it| it.len() <= lengths.enclosures))
+        inputs
+            .states
+            .iter()
             .for_each(|it| enclosures.take_state(it));
         let mut cut = Cut {
             salts: entries.len(),

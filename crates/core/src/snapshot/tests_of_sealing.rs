@@ -541,10 +541,11 @@ fn a_relay_has_no_row_cipher_and_equal_values_look_unalike() {
 }
 
 /// The proposal of all rovers, if it has so many bytes less than the whole one needs.
-fn cut_by(table: &mut Table, bytes: usize) -> Proposal {
+fn cut_by(table: &mut Table, bytes: isize) -> Proposal {
     table.len = 1 << 20;
     let whole = table.draft(|_| true).0;
-    table.len = whole.iter().rposition(|&it| it != 0).unwrap() + 1 + replica::HEAD_GROWTH - bytes;
+    let used = whole.iter().rposition(|&it| it != 0).unwrap() + 1;
+    table.len = (used + replica::HEAD_GROWTH).strict_sub_signed(bytes);
     let bytes = table.draft(|_| true).0;
     table.row_cipher.open_proposal(&bytes).unwrap()
 }
@@ -552,7 +553,8 @@ fn cut_by(table: &mut Table, bytes: usize) -> Proposal {
 #[test]
 fn a_first_proposal_keeps_as_much_of_each_salt_as_it_has_room_for() {
     let table = &mut Table::new(800, &["census"], 0);
-    for (bytes, bits) in [(0, 16), (350, 12), (850, 7)] {
+    let room = table.fleet.class().sealed_lengths().enclosures as isize;
+    for (bytes, bits) in [(-room, 16), (350, 12), (850, 7)] {
         let snapshot = cut_by(table, bytes).snapshot;
         let is_of =
             |id, flipped| (snapshot.row(id).name.salt).is_of(mix(0, id.into()) as u16 ^ flipped);

@@ -339,7 +339,7 @@ fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
     );
 }
 
-/// A fleet whose class has no room for its state, which is that of so many `sites`.
+/// A fleet whose state is that of so many `sites`, whether or not its class has room for that.
 pub fn cramped(scenario: &Scenario, sites: StationId) -> Sim {
     let algorithm = Catalog::default().resolve(&["census".into(), "sites".into()]);
     let mut sim = Sim::new(&player::setup(scenario, algorithm.unwrap(), 1).unwrap());

@@ -554,8 +554,7 @@ fn a_rover_that_has_missed_a_run_gets_a_long_state_beside_a_long_announcement() 
 }
 
 #[test]
-#[should_panic(expected = "in camps of")]
-fn known_issue_on_a_slow_radio_it_does_too() {
+fn on_a_slow_radio_it_does_too() {
     state_passes_an_announcement("802.15.4");
 }
 

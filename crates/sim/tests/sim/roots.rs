@@ -339,17 +339,18 @@ fn a_relay_at_the_centre_that_loses_half_of_its_frames_splits_no_run() {
     }
 }
 
-/// The class has room for about half of these tallies.
 #[test]
-fn a_proposal_well_over_its_room_crosses_a_thinned_fence() {
-    let scenario = canyon(400, 7_500.0, 1);
+fn a_proposal_with_the_longest_state_crosses_a_thinned_fence() {
+    let mut scenario = canyon(400, 7_500.0, 1);
+    let algorithm = crate::fleets::resolve(Default::default(), "census sites");
+    scenario.class.fit(&*algorithm);
+    scenario.fit_fence().unwrap();
     let down = Vec::from_iter(central(&scenario).into_iter().skip(6).step_by(7));
     let (mut sim, served) = (
         crate::fence::cramped(&scenario, 400),
         served_without(&scenario, &down).1,
     );
     down.iter().for_each(|&id| sim.crash(id));
-    // This rover can open the second proposal only if that has the state.
     sim.medium().set_cuts(&[vec![served[0]]]);
     sim.play_run(&mut ());
     sim.medium().set_cuts(&[]);

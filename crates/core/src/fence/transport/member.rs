@@ -124,11 +124,7 @@ impl Member {
             let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
             blob_buffer.offer(Kind::Orders.label(key), bytes);
         }
-        let fresh = self.asked[..self.asked.len() - self.unheard].iter();
-        fresh
-            .cloned()
-            .flatten()
-            .find(|it| self.archive.get(*it).is_some() && !self.delivered.contains(it))?;
+        self.first_asked(self.unheard)?;
         self.offer_results(blob_buffer)
     }
 
@@ -141,24 +137,26 @@ impl Member {
         }
     }
 
+    /// Those of the `runs` that it could answer, from the latest back.
+    fn held(&self, runs: &Range<Run>) -> impl Iterator<Item = Run> {
+        let runs = runs.clone().rev();
+        runs.filter(|it| self.archive.get(*it).is_some() && !self.delivered.contains(it))
+    }
+
+    /// The start of the first ask that it can answer, if that is not among the `last` so many.
+    fn first_asked(&self, last: usize) -> Option<Run> {
+        let mut asks = self.asked[..self.asked.len() - last].iter();
+        Some(asks.find(|it| self.held(it).next().is_some())?.start)
+    }
+
     /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
     fn offer_results(&mut self, blob_buffer: &mut BlobBuffer) -> Option<()> {
         let (row_cipher, budget) = (self.row_cipher.as_ref()?, self.timetable.budget());
         let room = budget.outward * budget.piece_len - OVERHEAD - TAG_LEN - size_of::<u16>();
-        let held = |runs: &Range<Run>| {
-            let held = runs
-                .clone()
-                .rev()
-                .filter(|&it| self.archive.get(it).is_some());
-            held.filter(|it| !self.delivered.contains(it))
-        };
-        let first = self
-            .asked
-            .iter()
-            .find(|it| held(it).next().is_some())?
-            .start;
+        self.first_asked(0)?;
+        let first = self.first_asked(self.unheard);
         let mut batch = Batch::default();
-        for run in self.asked.iter().flat_map(held) {
+        for run in Vec::from_iter(self.asked.iter().flat_map(|it| self.held(it))) {
             let packed = self
                 .archive
                 .get(run)
@@ -171,7 +169,9 @@ impl Member {
         }
         let bytes = row_cipher.seal_results(&batch);
         let rest = (self.answered.len() as u64).min(0xF) << 20 | hash(&bytes) & 0xF_FFFF;
-        blob_buffer.offer(results_from(first, rest), &bytes);
+        // Askers that are here go first.
+        let label = first.map_or(Kind::Results.label(rest), |it| results_from(it, rest));
+        blob_buffer.offer(label, &bytes);
         Some(())
     }
 

@@ -354,7 +354,7 @@ impl Outbox {
             }
             self.count_holders(sender, dispatch);
         }
-        self.settle_withdrawals(sender, proposal.follows().filter(|&it| Some(it) > before));
+        self.settle_withdrawals(sender);
         let (next_run, forgotten) = (count(snapshot.run()), snapshot.forgotten_receipts());
         self.end(OrderFate::Unknown, |it| {
             // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
@@ -372,12 +372,15 @@ impl Outbox {
         self.log.age(next_run);
     }
 
-    /// The sender has `missed` the run that this one follows, or none.
-    fn settle_withdrawals(&mut self, sender: Sender<'_>, missed: Option<Run>) {
+    /// Notes that the runs up to this one may have carried its orders unseen. Returns whether that is news.
+    pub fn note_doubt(&mut self, run: Option<Run>) -> bool {
+        let withdrawals = &mut self.log.withdrawals;
+        let is_news = run > withdrawals.missed && !(self.open.is_empty() && withdrawals.is_empty());
+        is_news.then(|| withdrawals.missed = run).is_some()
+    }
+
+    fn settle_withdrawals(&mut self, sender: Sender<'_>) {
         let (fleet, snapshot) = (sender.fleet, sender.snapshot);
-        if !self.open.is_empty() || !self.log.withdrawals.is_empty() {
-            self.log.withdrawals.missed = self.log.withdrawals.missed.max(missed);
-        }
         let withdrawn = snapshot
             .dispatches(sender.id)
             .filter(|it| it.is_withdrawal());
