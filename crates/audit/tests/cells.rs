@@ -180,7 +180,7 @@ fn posts_at_random_learn_nothing_under_shadowing() {
 }
 
 #[test]
-fn every_flaw_in_the_rule_the_contests_or_the_blobs_is_caught() {
+fn every_flaw_in_the_rule_or_the_law_is_caught() {
     let flaws = [
         ("no-roll-call failing=whole down=40", Depots, Holes),
         ("dead-listener failing=whole down=20", Camps, Holes),
@@ -188,7 +188,7 @@ fn every_flaw_in_the_rule_the_contests_or_the_blobs_is_caught() {
         ("too-quiet", Canyons, Corners),
         ("shared-level", Depots, Holes),
         ("few-levels", Depots, Holes),
-        ("fixed-poll", Canyons, Holes),
+        ("fixed-calls", Canyons, Holes),
         ("no-noise", Canyons, Holes),
         ("stale-relay failing=whole", Camps, Holes),
     ];

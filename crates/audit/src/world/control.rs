@@ -30,9 +30,9 @@ pub(crate) enum Control {
     TooQuiet,
     /// Rovers share four numbers in the law of contests.
     FewLevels,
-    /// In the blobs the listener calls in every other round, and draws nothing.
-    FixedPoll,
-    /// In the blobs a rover sends its frames, and no noise.
+    /// A listener calls in every other round, and draws nothing.
+    FixedCalls,
+    /// A rover sends its frames, and no noise.
     NoNoise,
     /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
     StaleRelay,

@@ -31,4 +31,6 @@ mod snapshot;
 mod tap;
 mod terrain;
 mod theft;
+mod twins;
 mod voters;
+mod votes;

@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
 
 /// From the first root outward.
-fn central(scenario: &Scenario) -> Vec<StationId> {
+pub fn central(scenario: &Scenario) -> Vec<StationId> {
     let layout = scenario.layout().unwrap().unwrap();
     let mut stations = Vec::from_iter((0..).zip(&layout.fence().stations));
     stations.sort_by_key(|it| layout.rank(it.0));

@@ -234,7 +234,7 @@ impl<'a> CellRun<'a> {
                 }
             }
             let full = (self.subject.conditions.control).map_or(FULL_RANGE, Control::rover_range);
-            let has_noise = !(self.has(Control::NoNoise) && block.stage == Stage::Blobs);
+            let has_noise = !self.has(Control::NoNoise);
             for crowd in &mut crowds {
                 for (id, plan) in crowd.plans(block, &fixed.draws) {
                     let range = |(), is_frame| full * u16::from(is_frame || has_noise);
@@ -320,7 +320,7 @@ impl<'a> CellRun<'a> {
                     false => Act::Sleep,
                 },
                 (Control::DeadListener, Some(listener)) if is_down(listener) => Act::Sleep,
-                (Control::FixedPoll, Some(listener)) if block.stage == Stage::Blobs => {
+                (Control::FixedCalls, Some(listener)) => {
                     call_if(listener == index && round % 2 == 0)
                 }
                 (Control::SharedLevel, Some(listener)) => {

@@ -8,7 +8,7 @@ use crate::Slot;
 use crate::fence::Index;
 use crate::fence::timetable::{Block, Round, Stage, Timetable, Voice};
 
-/// An invitation or an echo lets a rover speak for so many contests. A design's
+/// An invitation or an echo lets a rover speak for so many contests, of which the blobs count as the last. A design's
 /// `travel_m` is how far a rover may move in them.
 const INVITED_CONTESTS: usize = 2;
 
@@ -109,7 +109,11 @@ impl RoverScheduler {
             } else {
                 0
             };
-            let is_fresh = block.nth < first + INVITED_CONTESTS;
+            let nth = match block.stage == Stage::Contest {
+                true => block.nth,
+                false => timetable.contests(),
+            };
+            let is_fresh = nth < first + INVITED_CONTESTS;
             let Some(turns) = turns(it.listener, it.salt).filter(|_| is_fresh) else {
                 continue;
             };

@@ -434,7 +434,7 @@ fn echo() {
             granted: Some(9),
             admitted,
         },
-        "01020315c1ca4e557aa053050000000000000000000000",
+        "0102034ab0b253951ee854010000000000000000000000",
     );
     // A list of fewer ends with the padding, which is not written.
     check(true, |format| {

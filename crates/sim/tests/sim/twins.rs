@@ -1,0 +1,153 @@
+//! Whether a run commits follows from the fixed stations alone, since a change shows posts a commit.
+
+use quiet_mesh_core::{Catalog, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_sim::air::Reception;
+use quiet_mesh_sim::{Block, Disk, Power, Probe, Sim, player};
+use rand::prelude::*;
+
+use crate::announcements::noise;
+use crate::fence::{canyon, relays};
+use crate::fleets::{order, resolve};
+use crate::roots::{central, impair};
+
+const ROVERS: StationId = 120;
+const RUNS: Run = 24;
+
+/// All that the relays did, and how far each had got.
+#[derive(Default)]
+struct Record {
+    plans: Vec<Plan>,
+    /// After each block: its own vote, the votes that it holds, and whether it knows of a quorum.
+    progress: Vec<Option<(bool, usize, bool)>>,
+    /// After each run: whether it has the announcement.
+    holders: Vec<bool>,
+    /// By run, the relays that saw it decided.
+    commits: Vec<usize>,
+    /// The control. Each entry that a listener hears takes the place of a relay's frame in the spread.
+    crowded_out: Option<usize>,
+}
+
+impl Probe for Record {
+    fn plans(&mut self, block: Block<'_>) {
+        self.plans.extend_from_slice(&block.plans[ROVERS.into()..]);
+        if let (PhaseKind::Spread, Some(frames)) = (block.layout.kind, &mut self.crowded_out) {
+            for plan in &mut block.plans[ROVERS.into()..] {
+                *frames -= plan.speak.drain(..plan.speak.len().min(*frames)).count();
+            }
+        }
+    }
+
+    fn needs(&self, it: Reception<'_>) -> bool {
+        self.crowded_out.is_some() && it.speaker < ROVERS
+    }
+
+    fn frame(&mut self, _: Run, it: Reception<'_>, _: &mut [u8]) {
+        (self.crowded_out.iter_mut())
+            .for_each(|frames| *frames += usize::from(it.speaker < ROVERS));
+    }
+}
+
+/// Plays the faults of `seed` with one rover in `step` on, or none for 0. Busy ones send long orders.
+fn play(
+    scenario: &Scenario,
+    seed: u64,
+    (step, is_busy): (StationId, bool),
+    mut record: Record,
+) -> Record {
+    let (mut scenario, rng) = (scenario.clone(), &mut SmallRng::seed_from_u64(seed));
+    let algorithm = resolve(Catalog::default(), "census sites orders");
+    scenario.class.fit(&*algorithm);
+    let mut sim = Sim::new(&player::setup(&scenario, algorithm, 1).unwrap());
+    let (relays, centre) = (relays(&scenario), central(&scenario));
+    let (on, off): (Vec<_>, Vec<_>) = (0..ROVERS).partition(|id| id.checked_rem(step) == Some(0));
+    off.iter().for_each(|&id| sim.crash(id));
+    let (timing, announcement) = (sim.fleet().timing().clone(), noise(1, 3_000));
+    let mut holders = vec![relays[0]];
+    for run in 0..RUNS {
+        for &id in on.iter().filter(|_| is_busy) {
+            sim.submit(id, run, &Input::add(1 << 20));
+            _ = sim.order(id, order(&format!("{id}-{run}"), None, 400));
+        }
+        // So much is lost that many runs hang on a single frame.
+        let loss = *[0.1, 0.45, 0.6].choose(rng).unwrap();
+        impair(&mut sim, &scenario, |_, _| loss);
+        let mut struck = Vec::from_iter(relays.choose_multiple(rng, relays.len() / 8).copied());
+        struck.extend(centre[..3].iter().filter(|_| rng.random_bool(0.5)));
+        let moment = |id| (id, rng.random_range(0..timing.blocks_per_run() - 1));
+        let struck = Vec::from_iter(struck.into_iter().map(moment));
+        sim[*relays.choose(rng).unwrap()].disk = Disk::new(rng.random_range(0..3), None);
+        for &id in holders.iter().filter(|_| run >= RUNS / 2) {
+            sim[id].node.announce(&[(u64::MAX, &announcement)]);
+        }
+        for block in 0..timing.blocks_per_run() {
+            (struck.iter().filter(|it| it.1 == block)).for_each(|it| sim.crash(it.0));
+            sim.step(&mut record);
+            let status = |&id| sim.node(id).map(|it| it.status());
+            let statuses = Vec::from_iter(relays.iter().map(status));
+            if timing.block(block).kind == PhaseKind::Decision {
+                (record.commits).push(statuses.iter().flatten().filter(|it| it.decided).count());
+            }
+            let progress = statuses
+                .into_iter()
+                .map(|it| it.map(|it| (it.voted, it.votes, it.decided)));
+            record.progress.extend(progress);
+        }
+        for &id in &relays {
+            holders.extend((!sim[id].node.take_announcements().is_empty()).then_some(id));
+            record.holders.push(holders.contains(&id));
+            if sim.power(id) == Power::Down {
+                if rng.random_bool(0.2) {
+                    sim[id].store = MemoryStore::default();
+                }
+                sim.restart(id).unwrap();
+            }
+        }
+    }
+    record
+}
+
+#[test]
+fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
+    let scenario = canyon(ROVERS.into(), 7_500.0, 1);
+    let relays = relays(&scenario).len();
+    for seed in 0..2 {
+        let empty = play(&scenario, seed, (0, false), Record::default());
+        let count = |commits: std::ops::Range<usize>| {
+            (empty.commits.iter())
+                .filter(|it| commits.contains(it))
+                .count()
+        };
+        let kinds = [0..1, 1..relays * 3 / 4, relays * 3 / 4..relays].map(count);
+        assert!(
+            kinds.iter().all(|&it| it > 0),
+            "none, some and most commit: {:?}",
+            empty.commits
+        );
+        for rovers in [(ROVERS, true), (7, false), (1, false), (1, true)] {
+            let twin = play(&scenario, seed, rovers, Record::default());
+            assert_eq!(twin.commits, empty.commits, "{seed}, {rovers:?}");
+            assert!(twin.progress == empty.progress, "{seed}, {rovers:?}");
+            assert!(twin.holders == empty.holders, "{seed}, {rovers:?}");
+            assert!(twin.plans == empty.plans, "{seed}, {rovers:?}");
+        }
+    }
+}
+
+#[test]
+fn they_would_not_if_rovers_took_the_relays_frames() {
+    let scenario = canyon(ROVERS.into(), 7_500.0, 1);
+    let [empty, full] = [0, 1].map(|step| {
+        let crowded_out = Some(0);
+        play(
+            &scenario,
+            0,
+            (step, false),
+            Record {
+                crowded_out,
+                ..Record::default()
+            },
+        )
+    });
+    assert_ne!(empty.commits, full.commits);
+}
