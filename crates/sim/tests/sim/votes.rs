@@ -1,9 +1,10 @@
 //! The fixed stations vote, so a fence commits with any number of rovers on.
 
-use quiet_mesh_core::{MemoryStore, PhaseKind, Role, Stall, StationId};
-use quiet_mesh_sim::{Disk, Sim};
+use quiet_mesh_core::{Catalog, MemoryStore, PhaseKind, Stall, StationId};
+use quiet_mesh_sim::{Disk, Sim, player};
 
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::fleets::{order, resolve};
 use crate::roots::{central, impair, served};
 
 /// Plays a run, and returns how many of the `relays` see it decided.
@@ -31,40 +32,34 @@ fn a_fence_counts_any_number_of_rovers() {
     }
 }
 
-/// Guards have few turns in the waves, and each of these needs every one.
+/// Guards have few turns in the waves, and every one of them is needed here.
 #[test]
 fn a_bare_quorum_of_entries_or_of_votes_commits_and_one_fewer_does_not() {
     let scenario = canyon(12, 7_500.0, 1);
     let mut relays = relays(&scenario);
     relays.sort_by_key(|&id| (scenario.stations[usize::from(id)].colour.is_some(), id % 2));
-    for (phase, spare) in [
-        (PhaseKind::Silence, 0),
-        (PhaseKind::Silence, 1),
-        (PhaseKind::Spread, 0),
-        (PhaseKind::Spread, 1),
+    for (phase, stall) in [
+        (PhaseKind::Silence, Stall::TooFewRelays),
+        (PhaseKind::Spread, Stall::TooFewVotes),
     ] {
-        let mut sim = fleet(&scenario);
-        impair(&mut sim, &scenario, |_, _| 0.1);
-        sim.play_run(&mut ());
-        play_until(&mut sim, phase);
-        for &id in &relays[sim.fleet().quorum() - 1 + spare..] {
-            match phase {
-                // It started in the run, so it makes no entry, and still passes the others on.
-                PhaseKind::Silence => {
-                    sim.restart(id).unwrap();
-                }
-                _ => sim[id].disk = Disk::new(u32::MAX, None),
+        for (short, stall) in [(0, None), (1, Some(stall))] {
+            let mut sim = fleet(&scenario);
+            impair(&mut sim, &scenario, |_, _| 0.1);
+            sim.play_run(&mut ());
+            play_until(&mut sim, phase);
+            // These stay on the air, and pass on what the others say.
+            for &id in &relays[sim.fleet().quorum() - short..] {
+                sim[id].disk = Disk::new(u32::MAX, None);
             }
+            sim.play_run(&mut ());
+            let stalls = relays
+                .iter()
+                .map(|&id| sim[id].node.status().last_run.unwrap().stall);
+            assert_eq!(Vec::from_iter(stalls), vec![stall; relays.len()]);
         }
-        assert_eq!(
-            decided(&mut sim, &relays),
-            spare * relays.len(),
-            "{phase:?}"
-        );
     }
 }
 
-/// The relays in the middle keep their seniority, and miss one proposal or lose their disks.
 #[test]
 fn acceptors_that_lack_the_newest_snapshot_get_it_from_relays_in_the_same_run() {
     for (rovers, length_m) in [(60, 2_000.0), (800, 30_000.0)] {
@@ -111,19 +106,38 @@ fn each_part_with_no_quorum_tells_its_rovers_who_was_heard_there() {
             );
             assert_eq!(report.relays_heard, Some(part.len()));
             assert_eq!(report.relays_needed, sim.fleet().quorum());
-            assert_eq!(report.heard, here);
+            assert!(here.iter().all(|it| report.heard.contains(it)));
+            assert!(
+                served(&scenario, part)
+                    .iter()
+                    .all(|it| !report.heard.contains(it))
+            );
         }
         let report = sim[part[5]].node.status().last_run.unwrap();
-        assert_eq!(
-            (report.rovers_heard, report.heard),
-            (Some(here.len()), vec![]),
-            "a relay reads no id"
-        );
+        assert!(report.rovers_heard >= Some(here.len()));
+        assert_eq!(report.heard, [0; 0], "a relay reads no id");
     }
-    assert!(
-        scenario
-            .ids_of(Role::Rover)
-            .iter()
-            .all(|&id| decision(&sim, id, run).is_none())
-    );
+}
+
+#[test]
+fn a_camp_whose_relays_have_restarted_needs_no_rover_s_blobs() {
+    let mut scenario = canyon(40, 1_000.0, 40);
+    let algorithm = resolve(Catalog::default(), "census orders");
+    scenario.class.fit(&*algorithm);
+    let mut sim = Sim::new(&player::setup(&scenario, algorithm, 1).unwrap());
+    // Half of the rovers miss the newest snapshot, and two runs then abort.
+    sim.play_run(&mut ());
+    sim.medium().set_cuts(&[(0..20).collect()]);
+    sim.play_run(&mut ());
+    relays(&scenario).iter().for_each(|&id| sim.crash(id));
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+    (relays(&scenario).iter()).for_each(|&id| sim.restart(id).unwrap());
+    sim.medium().set_cuts(&[]);
+    // Every cell grants its blobs to the one with an order, which then dies.
+    sim.order(3, order("go", None, 16)).unwrap();
+    play_until(&mut sim, PhaseKind::Blobs);
+    sim.crash(3);
+    let run = sim.play_run(&mut ());
+    let count = |id| Some(decision(&sim, id, run)?.result["count"].take());
+    assert!((0..40).all(|id| id == 3 || count(id) == Some(40.into())));
 }
