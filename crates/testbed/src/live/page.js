@@ -11,8 +11,7 @@ const STAGES = {
   entries: "entries",
   gather: "gather",
   launch: "spread",
-  muster: "votes",
-  count: "count",
+  count: "votes",
   decision: "decision",
 };
 const COLOURS = {

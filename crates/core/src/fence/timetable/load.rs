@@ -34,7 +34,7 @@ pub struct Load {
     pub shares_blobs: bool,
     /// Whether the gather and the spread are each played again, after a watch. A flood that
     /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
-    /// stations share a slot of the heartbeat.
+    /// stations share a slot of the watch.
     pub crosses_twice: bool,
     /// Whether a long state and an announcement, which seldom meet, have time side by side.
     pub is_roomy: bool,
