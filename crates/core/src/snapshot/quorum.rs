@@ -49,7 +49,6 @@ impl Snapshot {
     }
 
     /// [`Epoch::takes_from_rovers`](crate::chain::Epoch::takes_from_rovers).
-    #[allow(dead_code)]
     pub fn takes_from_rovers(
         &self,
         fleet: &Fleet,

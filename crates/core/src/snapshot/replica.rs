@@ -111,6 +111,17 @@ impl Replica {
         Ok(head.header.expect("a proposal has a run"))
     }
 
+    /// See [`Epoch::takes_from_rovers`](crate::chain::Epoch::takes_from_rovers).
+    pub fn takes_from_rovers(
+        &self,
+        run: Run,
+        fixed: &[Entrant],
+        rows: &[(StationId, &[u8])],
+    ) -> bool {
+        let entries = open_parts(&self.entries(run, rows));
+        (self.snapshot()).takes_from_rovers(&self.sealed, run, &entries, fixed)
+    }
+
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
         (self.snapshot()).rovers_needed(&self.sealed, &self.under_like_ids(run, rows))

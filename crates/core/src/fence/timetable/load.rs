@@ -69,11 +69,6 @@ impl Load {
         self.proposal_len + (self.proposal_len / 8).max(self.proposal_len.min(LEAST_SPARE_LEN))
     }
 
-    /// The same for a relay's copy of the snapshot, as it travels to acceptors that lack it.
-    pub(crate) fn longest_replica(&self) -> usize {
-        self.longest_proposal()
-    }
-
     /// The same for a proposal with its preface, on a fence of so many `stations`. That has a head, the asks, a
     /// bit for each holder of an announcement, and the batteries' levels.
     pub(crate) fn longest_text(&self, stations: usize) -> usize {

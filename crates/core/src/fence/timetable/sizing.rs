@@ -178,7 +178,7 @@ impl Sizing {
         let (load, shape) = (self.load, self.shape);
         let piece_len = Gathered::piece_len(len)?;
         let pieces = |len: usize| len.min(1) * (len + OVERHEAD).div_ceil(piece_len);
-        let replica = Some(pieces(load.longest_replica())).filter(|it| 2 * it <= MAX_PIECES)?;
+        let replica = Some(pieces(load.longest_proposal())).filter(|it| 2 * it <= MAX_PIECES)?;
         let (bundle, state) = (pieces(load.bundle_len), pieces(load.state_len));
         let outward = pieces(ANNOUNCEMENT_LEN);
         // Turns come by luck, and frames are lost.

@@ -51,6 +51,7 @@ pub(super) struct RelayState {
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
     states: Vec<Vec<u8>>,
+    /// A rover's snapshot, if that is newer.
     handed: Option<Vec<u8>>,
     has_deliveries: bool,
     announcement: u16,
@@ -177,6 +178,14 @@ impl RelayState {
         )
     }
 
+    /// A rover's snapshot, if the run must recover from that. While a fixed station has it, none is taken,
+    /// since whether the run commits would then depend on the rover.
+    fn handed_replica(&self, fixed: &[Entrant], rows: &[(StationId, &[u8])]) -> Option<Replica> {
+        let handed = Replica::from_bytes(self.fleet.clone(), self.handed.as_ref()?)?;
+        let is_lost = fixed.iter().all(|it| it.snapshot < handed.version());
+        (is_lost && self.replica.takes_from_rovers(self.run, fixed, rows)).then_some(handed)
+    }
+
     fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
         let aliases = Vec::from_iter(self.fleet.aliased());
         let row = |(number, row)| Some((*aliases.get(usize::from(number))?, row));
@@ -240,13 +249,8 @@ impl Drafter for RelayState {
             );
             Ok(it.draft(header, inputs, load.longest_proposal()))
         };
-        let drafted = match (draft(&self.replica), &self.handed) {
-            (Err(WhyNot::NeedsSnapshot), Some(bytes)) => {
-                let handed = Replica::from_bytes(self.fleet.clone(), bytes);
-                handed.map_or(Err(WhyNot::NeedsSnapshot), |it| draft(&it))
-            }
-            (drafted, _) => drafted,
-        };
+        let handed = self.handed_replica(&fixed, &rows);
+        let drafted: Result<_, WhyNot> = draft(handed.as_ref().unwrap_or(&self.replica));
         let (stall, awaited) = match drafted {
             Ok(proposal) => return Text::Proposal([preface, proposal].concat()),
             Err(why) => why.into_stall(),
@@ -275,8 +279,8 @@ impl Drafter for RelayState {
 
     fn is_quorum(&self, text: &[u8], votes: &[Index]) -> bool {
         let ids = votes.iter().map(|&it| self.id_of(it));
-        let replica =
-            Preface::split(text).and_then(|it| Replica::from_bytes(self.fleet.clone(), it.1));
-        (replica.and_then(|it| it.header())).is_some_and(|it| it.is_quorum(self.fleet.link(), ids))
+        let is_held = Preface::split(text).is_some_and(|it| it.1 == self.replica.bytes());
+        (self.replica.header().filter(|_| is_held))
+            .is_some_and(|it| it.is_quorum(self.fleet.link(), ids))
     }
 }
