@@ -122,6 +122,11 @@ impl Replica {
         (self.snapshot()).takes_from_rovers(&self.sealed, run, &entries, fixed)
     }
 
+    /// The newest snapshot that any of these `rows` names.
+    pub fn newest_named(&self, run: Run, rows: &[(StationId, &[u8])]) -> Option<Version> {
+        (self.entries(run, rows).iter().map(|it| it.1.entry.snapshot)).max()?
+    }
+
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
         (self.snapshot()).rovers_needed(&self.sealed, &self.under_like_ids(run, rows))

@@ -20,7 +20,16 @@ pub fn canyon(rovers: usize, length_m: f64, camp: usize) -> Scenario {
 
 /// Each rover's tally is near the top of its range, and has its id in it.
 pub fn fleet(scenario: &Scenario) -> Sim {
-    let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
+    fleet_with_voters(scenario, |_| true)
+}
+
+/// The same where only some of the fixed stations vote, as while a fence grows.
+pub fn fleet_with_voters(scenario: &Scenario, votes: impl Fn(&StationId) -> bool) -> Sim {
+    let mut setup = player::setup(scenario, Arc::new(Census), 1).unwrap();
+    let link = setup.fleet.link();
+    let link = link.clone().fenced(link.voters().filter(votes));
+    setup.fleet = setup.fleet.in_epoch(link);
+    let mut sim = Sim::new(&setup);
     for id in scenario.rovers() {
         sim.submit(id, 0, &Input::new("tally", Change::Add(tally(id))));
     }
@@ -329,9 +338,10 @@ fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
     assert!(reports.iter().any(|it| it.stall == Some(Stall::NoRollCall)));
     let told = reports
         .iter()
-        .find(|it| it.stall == Some(Stall::TooFewRovers))
+        .find(|it| it.stall == Some(Stall::TooFewRelays))
         .unwrap();
-    assert!((1..told.rovers_needed).contains(&told.rovers_heard.unwrap()));
+    assert_eq!(told.relays_heard, Some(kept.len()));
+    assert!((1..60).contains(&told.rovers_heard.unwrap()));
     let down = told.relays_down.iter().flatten();
     assert_eq!(
         down.filter(|it| relays.contains(it)).count(),

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::{Colours, Scenario};
 use serde_json::json;
 
-use crate::fence::{counted, decision, fleet, relays};
+use crate::fence::{counted, decision, fleet, fleet_with_voters, relays};
 use crate::gaps::fenced;
 use crate::roots::impair;
 
@@ -82,7 +82,7 @@ fn a_floor_is_counted_beside_another_whose_relays_are_all_down() {
     lines.push(lines[0].clone());
     lines[1].iter_mut().for_each(|it| it.place.y_m = 500.0);
     scenario.grow_fence(Colours::Shared).unwrap();
-    let mut sim = fleet(&scenario);
+    let mut sim = fleet_with_voters(&scenario, |&id| usize::from(id) < standing);
     (standing..scenario.stations.len()).for_each(|id| sim.cut_power(id as StationId));
     (0..3).for_each(|_| _ = counted(&mut sim, &scenario.rovers()));
 }
@@ -109,11 +109,11 @@ fn so_it_is_while_a_side_canyon_is_fenced_from_its_far_end() {
     ) = (750.0, 750.0, 3e3);
     scenario.grow_fence(Colours::Shared).unwrap();
     for reached in standing..scenario.stations.len() {
-        let mut sim = fleet(&scenario);
+        let mut sim = fleet_with_voters(&scenario, |&id| usize::from(id) < standing);
         (reached..scenario.stations.len()).for_each(|id| sim.cut_power(id as StationId));
         let run = sim.play_run(&mut ());
         assert!(
-            (0..15).any(|id| decision(&sim, id, run).is_some()),
+            (0..15).any(|id| decision(&sim, id, run).is_some_and(|it| it.excluded.len() < 8)),
             "it commits"
         );
     }

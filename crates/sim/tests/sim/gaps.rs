@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
-use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId};
+use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId, quorum_of};
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
 use serde_json::json;
 
-use crate::fence::{canyon, counted, decision, fleet, play_until};
+use crate::fence::{canyon, counted, decision, fleet, fleet_with_voters, play_until};
 use crate::roots::impair;
 
 fn at((x_m, y_m): (f64, f64)) -> Place {
@@ -80,6 +80,8 @@ fn a_break_that_is_heard_across_one_way_gives_one_proposal() {
         (2_500.0, false),
     ] {
         let is_west = |id: StationId| scenario.stations[usize::from(id)].place.x_m < break_m;
+        // The side with most relays has the quorum.
+        let cut_off = Vec::from_iter(if break_m > 3_500.0 { 8..12 } else { 0..8 });
         let mut sim = fleet(&scenario);
         counted(&mut sim, &scenario.rovers());
         impair(&mut sim, &scenario, |from, to| {
@@ -89,7 +91,8 @@ fn a_break_that_is_heard_across_one_way_gives_one_proposal() {
             let run = sim.play_run(&mut ());
             for id in scenario.rovers() {
                 let excluded = decision(&sim, id, run).map(|it| it.excluded);
-                let is_right = (excluded.as_ref()).map_or(id >= 8, |it| *it == [8, 9, 10, 11]);
+                let is_right =
+                    (excluded.as_ref()).map_or(cut_off.contains(&id), |it| *it == cut_off);
                 assert!(
                     is_right,
                     "{break_m} {is_west_heard}: rover {id}, run {run}: {excluded:?}"
@@ -162,21 +165,21 @@ fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without(
     }
 }
 
-/// Floods each stretch of `listeners` in turn. Returns, for those that leave a quorum with reservations, the
+/// Floods each stretch of `listeners` in turn. Returns, for those that leave most rovers with reservations, the
 /// first listener of each after which one of those rovers was not counted, or not told.
 fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -> Vec<usize> {
     let mut all = scenario.west_to_east(Role::Relay);
     all.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
     let mut tried = 0;
     let costs_rovers = |&(_, down): &(usize, &[StationId])| {
-        let mut sim = fleet(scenario);
+        let mut sim = fleet_with_voters(scenario, |id| !down.contains(id));
         down.iter().for_each(|&id| sim.crash(id));
         play_until(&mut sim, PhaseKind::Blobs);
         let mut admitted = scenario.rovers();
         admitted.retain(|&id| !sim[id].node.reservations().is_empty());
         let (run, is_quorum) = (
             sim.play_run(&mut ()),
-            admitted.len() >= sim.fleet().quorum(),
+            admitted.len() >= quorum_of(scenario.rovers().len()),
         );
         tried += usize::from(is_quorum);
         let is_counted =
@@ -185,7 +188,7 @@ fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -
     };
     let floods = all.windows(listeners).enumerate().step_by(step);
     let costly = Vec::from_iter(floods.filter(costs_rovers).map(|(first, _)| first));
-    assert!(tried >= 3, "too few floods leave a quorum");
+    assert!(tried >= 3, "too few floods leave most rovers a cell");
     costly
 }
 

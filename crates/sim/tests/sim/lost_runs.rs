@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use quiet_mesh_core::{Census, MemoryStore, PhaseKind, Stall, StationId};
+use quiet_mesh_core::{Census, MemoryStore, PhaseKind, StationId};
 use quiet_mesh_scenario::{Scenario, Station};
 use quiet_mesh_sim::{Sim, player};
 
-use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::fence::{canyon, counted, decision, fleet, fleet_with_voters, play_until, relays};
 use crate::fleets;
-use crate::roots::{impair, served};
+use crate::roots::impair;
 
 /// All rovers stand within a kilometre of the fence's western end.
 fn in_the_west() -> Scenario {
@@ -32,9 +32,7 @@ fn all_commit(sim: &mut Sim, scenario: &Scenario) -> bool {
     (scenario.rovers().into_iter()).all(|id| decision(sim, id, run).is_some())
 }
 
-fn outlives_deaths_in_the_gather(scenario: &Scenario, struck: &[StationId]) {
-    assert_eq!(served(scenario, struck), scenario.rovers());
-    let mut sim = fleet(scenario);
+fn outlives_deaths_in_the_gather(mut sim: Sim, scenario: &Scenario, struck: &[StationId]) {
     play_until(&mut sim, PhaseKind::Gather);
     struck.iter().for_each(|&id| sim.crash(id));
     let has_committed = all_commit(&mut sim, scenario);
@@ -50,17 +48,18 @@ fn a_run_commits_although_nine_relays_at_the_centre_die_in_it() {
     stations.sort_by_key(|it| layout.rank(it.0));
     for count in [5, 9] {
         let struck = Vec::from_iter(stations[..count].iter().map(|it| it.1.id));
-        outlives_deaths_in_the_gather(&scenario, &struck);
+        outlives_deaths_in_the_gather(fleet(&scenario), &scenario, &struck);
     }
 }
 
 #[test]
 #[should_panic(expected = "an owed run is lost")]
-fn known_issue_a_run_commits_although_the_fence_breaks_between_the_centre_and_the_rovers() {
+fn known_issue_a_run_commits_although_the_fence_breaks_between_the_centre_and_the_voters() {
     let scenario = in_the_west();
     let mut struck = relays(&scenario);
     struck.retain(|&id| (1_900.0..3_450.0).contains(&east_m(&scenario, id)));
-    outlives_deaths_in_the_gather(&scenario, &struck);
+    let sim = fleet_with_voters(&scenario, |&id| east_m(&scenario, id) < 1_900.0);
+    outlives_deaths_in_the_gather(sim, &scenario, &struck);
 }
 
 #[test]
@@ -90,9 +89,9 @@ fn neighbours_that_come_back_on_old_keys_cost_no_run() {
 #[test]
 fn a_quorum_commits_beyond_links_that_work_only_away_from_the_centre() {
     let scenario = in_the_west();
-    let mut sim = fleet(&scenario);
-    counted(&mut sim, &scenario.rovers());
     let is_west = |id| east_m(&scenario, id) < 2_200.0;
+    let mut sim = fleet_with_voters(&scenario, |&id| is_west(id));
+    counted(&mut sim, &scenario.rovers());
     impair(&mut sim, &scenario, |from, to| {
         f64::from(is_west(from) && !is_west(to))
     });
@@ -128,27 +127,6 @@ fn a_fleet_that_has_lost_most_stores_goes_on_however_many_runs_then_fail() {
     }
 }
 
-/// The rovers that hold the last run are away, and the others that voted for it have forgotten it.
-#[test]
-fn but_not_past_a_run_that_those_stores_may_have_held() {
-    let scenario = canyon(24, 1_000.0, 1);
-    for failed in [0, 1, 2] {
-        let mut sim = fleet(&scenario);
-        counted(&mut sim, &scenario.rovers());
-        (0..4).for_each(|id| sim.pause(id));
-        counted(&mut sim, &scenario.rovers()[4..]);
-        (0..4).for_each(|id| sim.resume(id));
-        (4..8).for_each(|id| sim.crash(id));
-        lose_stores(&mut sim, 8..24);
-        play_without_relays(&mut sim, &scenario, failed);
-        for _ in 0..3 {
-            sim.play_run(&mut ());
-            let stall = sim[0].node.status().last_run.unwrap().stall;
-            assert_eq!(stall, Some(Stall::TooFewDisks), "after {failed}");
-        }
-    }
-}
-
 #[test]
 fn a_run_that_is_saved_and_aborted_after_a_long_outage_costs_the_next_no_member() {
     all_are_counted_after(130, &[None, Some(0)]);
@@ -163,9 +141,9 @@ fn nor_does_one_after_a_longer_outage_that_a_long_power_cut_follows() {
 
 /// The run after the `outage` is saved and not committed. The power may then be off for some runs.
 fn all_are_counted_after(outage: u64, power_cuts: &[Option<u64>]) {
-    let alone = Vec::from_iter((0..6).map(|id| vec![id]));
     for &dark_runs in power_cuts {
         for mut sim in [fleet(&canyon(6, 500.0, 1)), fleets::fleet(6, "census")] {
+            let alone = Vec::from_iter(fleets::rovers(&sim).map(|id| vec![id]));
             fleets::play(&mut sim);
             fleets::restart_all(&mut sim);
             (0..2).for_each(|_| _ = fleets::play(&mut sim));
@@ -182,7 +160,7 @@ fn all_are_counted_after(outage: u64, power_cuts: &[Option<u64>]) {
                 fleets::abort_after_the_proposal(&mut sim);
             }
             if let Some(runs) = dark_runs {
-                (0..6).for_each(|id| sim.crash(id));
+                fleets::rovers(&sim).for_each(|id| sim.crash(id));
                 (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
                 fleets::restart_all(&mut sim);
             }

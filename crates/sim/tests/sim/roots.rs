@@ -7,10 +7,10 @@ use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, St
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, Link, Scenario, generate};
 use quiet_mesh_sim::air::{Medium, Reception, Service};
-use quiet_mesh_sim::{Block, Probe, Sim};
+use quiet_mesh_sim::{Block, Disk, Probe, Sim};
 use serde_json::json;
 
-use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::fence::{canyon, counted, decision, fleet, fleet_with_voters, play_until, relays};
 
 /// From the first root outward.
 pub fn central(scenario: &Scenario) -> Vec<StationId> {
@@ -400,7 +400,7 @@ fn counts_behind_a_weak_listener(loss: f64, runs: usize, percent_missed: usize) 
 }
 
 #[test]
-fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
+fn a_few_rovers_commit_although_the_half_of_a_long_fence_that_has_no_vote_is_down() {
     let mut scenario = canyon(4, 30_000.0, 4);
     let relays = relays(&scenario);
     let mut listeners = relays
@@ -412,7 +412,7 @@ fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
         .find(|it| it.duty == Some(FenceDuty::Listener));
     let camp = camp.unwrap().place;
     (scenario.stations[..4].iter_mut()).for_each(|it| it.place = camp);
-    let mut sim = fleet(&scenario);
+    let mut sim = fleet_with_voters(&scenario, |id| relays[..relays.len() / 2].contains(id));
     relays[relays.len() / 2..]
         .iter()
         .for_each(|&id| sim.crash(id));
@@ -443,12 +443,13 @@ fn a_long_floor_commits_although_every_link_loses_a_fifth() {
 fn the_count_finds_a_narrow_quorum_on_a_long_floor_with_poor_links() {
     let scenario = canyon(800, 30_000.0, 1);
     let mut sim = fleet(&scenario);
-    (0..800).step_by(3).for_each(|id| sim.crash(id));
+    // Their disks save nothing, so they cast no vote.
+    (relays(&scenario).into_iter().step_by(3))
+        .for_each(|id| sim[id].disk = Disk::new(u32::MAX, None));
     impair(&mut sim, &scenario, |_, _| 0.2);
     for _ in 0..3 {
         let run = sim.play_run(&mut ());
-        let up = (0..800).filter(|id| id % 3 > 0);
-        let commits = up.filter_map(|id| decision(&sim, id, run)).count();
-        assert!(commits >= 528, "{commits} of 533 commit run {run}");
+        let commits = (0..800).filter_map(|id| decision(&sim, id, run)).count();
+        assert!(commits >= 792, "{commits} of 800 commit run {run}");
     }
 }

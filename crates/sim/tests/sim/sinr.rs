@@ -33,7 +33,7 @@ fn a_fence_that_is_laid_for_it_counts_98_percent_and_the_usual_one_none() {
     mesh.impairments.channel = Channel::Sinr;
     *sim.medium() = Medium::new(mesh, 0);
     let run = sim.play_run(&mut ());
-    assert!((0..120).all(|id| decision(&sim, id, run).is_none()));
+    assert!((0..120).all(|id| decision(&sim, id, run).is_none_or(|it| it.excluded.len() == 120)));
 }
 
 #[test]

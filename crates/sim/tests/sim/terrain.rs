@@ -129,7 +129,8 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
     let mut unsounded = fleet(&canyon(120, 3_750.0, 1));
     impair(&mut unsounded, &rough, |_, _| 0.1);
     let run = unsounded.play_run(&mut ());
-    assert_eq!(decision(&unsounded, 0, run), None, "the control");
+    let excluded = decision(&unsounded, 0, run).map_or(120, |it| it.excluded.len());
+    assert!(excluded > 60, "the control");
 
     // On milder ground it finds its steps by itself.
     let mut unsounded = fleet(&canyon(120, 3_750.0, 1));

@@ -108,7 +108,7 @@ fn each_part_with_no_quorum_tells_its_rovers_who_was_heard_there() {
             assert_eq!(report.relays_needed, sim.fleet().quorum());
             assert!(here.iter().all(|it| report.heard.contains(it)));
             assert!(
-                served(&scenario, part)
+                served(&scenario, &[part, &relays[west..east]].concat())
                     .iter()
                     .all(|it| !report.heard.contains(it))
             );

@@ -73,6 +73,6 @@ impl Load {
     /// bit for each holder of an announcement, and the batteries' levels.
     pub(crate) fn longest_text(&self, stations: usize) -> usize {
         let lists = (self.rovers + stations).div_ceil(8) + stations.div_ceil(BATTERY_TURNS);
-        self.longest_proposal() + 24 + 10 * ASKS.min(self.rovers) + lists
+        self.longest_proposal() + 28 + 10 * ASKS.min(self.rovers) + lists
     }
 }

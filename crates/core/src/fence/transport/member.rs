@@ -44,6 +44,8 @@ pub(super) struct Member {
     bundle: Option<(u32, Vec<u8>)>,
     /// Whether the acceptors have a newer snapshot. Its state then serves only if no other rover has a later one.
     is_stale: bool,
+    /// The key of the newest snapshot that any rover named in the last run. An older one would take its cells.
+    pub newest_named: u64,
     /// The decisions that others have asked for, and those that it offers in this run.
     pub asked: Vec<Range<Run>>,
     /// So many of those, the last, are from askers that have since been away.
@@ -68,6 +70,7 @@ impl Member {
             row: None,
             bundle: None,
             is_stale: false,
+            newest_named: 0,
             asked: Vec::new(),
             unheard: 0,
             delivered: Vec::new(),
@@ -108,7 +111,7 @@ impl Member {
             self.row_cipher.as_ref()?,
             key_of(self.snapshot.version(&self.fleet)),
         );
-        if key > fence_snapshot {
+        if key > fence_snapshot && key >= self.newest_named {
             blob_buffer.offer(
                 Kind::Snapshot.label(key),
                 &row_cipher.seal_snapshot(&self.snapshot),

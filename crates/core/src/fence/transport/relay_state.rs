@@ -24,6 +24,8 @@ pub(super) struct Preface {
     drafter: Index,
     pub rovers_heard: usize,
     pub relays_heard: usize,
+    /// The key of the newest snapshot that a rover has named. No older one is then handed in.
+    pub newest_named: u64,
     pub asks: Vec<Ask>,
     /// Whether rovers should listen to the delivery.
     pub has_deliveries: bool,
@@ -214,6 +216,7 @@ impl Drafter for RelayState {
             levels: gather.levels(),
             rovers_heard: rows.len(),
             relays_heard,
+            newest_named: key_of(self.replica.newest_named(run, &rows)),
             asks: gather.asks().collect(),
             has_deliveries: self.has_deliveries,
         };

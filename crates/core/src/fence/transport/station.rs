@@ -127,6 +127,7 @@ impl Carrier for Fenced {
         self.blob_buffer = core::mem::take(round.player.blob_buffer_mut());
         self.last_preface = round.preface.unwrap_or_default();
         if let Some(member) = &mut self.member {
+            member.newest_named = self.last_preface.newest_named;
             member.end_run(&self.blob_buffer, &self.last_preface.asks);
         }
         self.announcements.end_run(&self.blob_buffer);
