@@ -138,6 +138,8 @@ impl Frame for Entry {
 pub(crate) struct Echo {
     /// The [head](Ask::head) of the oldest ask that it knows of, or zeros.
     pub oldest_ask: [u8; 3],
+    /// Whether rovers that have a reservation elsewhere may seek one here too.
+    pub has_room: bool,
     /// The reservation that has the blobs.
     pub granted: Option<usize>,
     /// At most [`ECHOED`].
@@ -154,11 +156,12 @@ pub(crate) struct Admission {
 impl Frame for Echo {
     fn bits(format: &Format) -> u32 {
         let reservation = format.reservation_bits();
-        3 * u8::BITS + reservation + ECHOED as u32 * (reservation + Sign::BITS)
+        3 * u8::BITS + 1 + reservation + ECHOED as u32 * (reservation + Sign::BITS)
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         (self.oldest_ask.iter()).for_each(|&it| bits.put(it.into(), u8::BITS));
+        bits.put(self.has_room.into(), 1);
         emit_optional(self.granted, format.reservation_bits(), bits);
         for admission in &self.admitted {
             emit_optional(Some(admission.reservation), format.reservation_bits(), bits);
@@ -171,6 +174,7 @@ impl Frame for Echo {
         let [a, b, c, ..] = bits.take(3 * u8::BITS)?.to_le_bytes();
         let mut echo = Echo {
             oldest_ask: [a, b, c],
+            has_room: bits.take_flag()?,
             granted: parse_optional(reservations, width, bits)?,
             admitted: Vec::new(),
         };

@@ -431,20 +431,22 @@ fn echo() {
     pin(
         Echo {
             oldest_ask: [1, 2, 3],
+            has_room: true,
             granted: Some(9),
             admitted,
         },
-        "0102034ab0b253951ee854010000000000000000000000",
+        "010203956065a72a3dd0a9020000000000000000000000",
     );
     // A list of fewer ends with the padding, which is not written.
     check(true, |format| {
         let admitted = (0..=format.reservations, signs(format.rovers)).prop_map(admission);
         let fields = (
-            any::<[u8; 3]>(),
+            any::<([u8; 3], bool)>(),
             maybe(0..format.reservations),
             vec(admitted, 0..=ECHOED),
         );
-        fields.prop_map(|(oldest_ask, granted, admitted)| Echo {
+        fields.prop_map(|((oldest_ask, has_room), granted, admitted)| Echo {
+            has_room,
             oldest_ask,
             granted,
             admitted,

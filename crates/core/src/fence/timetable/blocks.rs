@@ -57,8 +57,8 @@ impl Timetable {
             },
             contests: sizing.contests(),
             budget,
-            // A third more, since frames are lost.
-            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
+            // A fifth more, since frames are lost.
+            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 6 / 5,
             blocks: Vec::new(),
         };
         it.silence();
@@ -236,6 +236,14 @@ impl Timetable {
 
     pub(crate) fn budget(&self) -> Budget {
         self.budget
+    }
+
+    /// Whether a cell that has `given` so many reservations by its `nth` echo has time to give second ones:
+    /// it could admit the whole fleet, or it is filling at half the pace of a crowd's.
+    pub(crate) fn has_room(&self, nth: usize, given: usize) -> bool {
+        self.sizing.reservations == self.sizing.load.rovers
+            || 2 * given * self.contests <= self.sizing.reservations * nth
+                && 4 * nth < 3 * self.contests
     }
 
     /// How many rovers' numbers are due by this slot of the gather, this `share` of the way out. Each is due

@@ -56,6 +56,7 @@ struct Cell {
     salt: u64,
     name: Name,
     holdings: Holdings,
+    has_room: bool,
     granted: Option<usize>,
     /// The rover's reservation, and which echo it last heard.
     reservation: Option<usize>,
@@ -158,8 +159,9 @@ impl Rover {
         }
         let is_kept =
             |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
-        // A second reservation doubles its blobs, which an announcement needs.
-        let seeks_another = self.is_pressed && !shares_blobs && cell.reservation.is_none();
+        // A second reservation gives its entry another way past a flood, and doubles its blobs.
+        let seeks_another =
+            (cell.has_room || self.is_pressed && !shares_blobs) && cell.reservation.is_none();
         let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
         // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
         let has_turn = (self.known_clone)
@@ -296,6 +298,7 @@ impl Rover {
             salt,
             name,
             holdings,
+            has_room: false,
             granted: None,
             reservation: None,
             echoed: 0,
@@ -310,7 +313,7 @@ impl Rover {
         let is_inviter = |it: &&mut Cell| Sign::new(from, format.stations, it.salt) == sign;
         let cell = (self.cells.get_mut(&from).filter(is_inviter)).ok_or(Discard::Unrelated)?;
         self.asked = self.asked.max(echo.oldest_ask);
-        (cell.echoed, cell.granted) = (self.block.nth, echo.granted);
+        (cell.echoed, cell.has_room, cell.granted) = (self.block.nth, echo.has_room, echo.granted);
         for frames::Admission { reservation, rover } in echo.admitted {
             if rover == self.sign {
                 cell.reservation = Some(reservation);

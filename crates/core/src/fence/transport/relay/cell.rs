@@ -71,8 +71,9 @@ impl Cell {
         }
     }
 
-    pub fn echo(&self, oldest_ask: [u8; 3]) -> Echo {
-        self.reservations.echo(oldest_ask)
+    pub fn echo(&self, context: &Context, block: &Block, oldest_ask: [u8; 3]) -> Echo {
+        let has_room = (context.timetable).has_room(block.nth, self.reservations.given());
+        self.reservations.echo(oldest_ask, has_room)
     }
 
     pub fn note_echoed(&mut self) {

@@ -275,7 +275,7 @@ impl Relay {
             CallRequests => out.emit(&Cell::call_requests(context, scheduler)?),
             Acknowledgements => out.emit(&frames::Acknowledgement),
             Invitations => out.emit(&Cell::invitation(context, self.naming.outcome()?)),
-            Echoes => out.emit(&self.cell.echo(self.gathering.oldest_ask())),
+            Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
             Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),

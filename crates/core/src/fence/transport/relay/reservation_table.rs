@@ -32,7 +32,7 @@ impl ReservationTable {
     }
 
     /// The reservations that it has given.
-    fn given(&self) -> usize {
+    pub fn given(&self) -> usize {
         self.admitted.len().min(self.reservations)
     }
 
@@ -54,13 +54,14 @@ impl ReservationTable {
         self.granted = self.granted.or(keenest);
     }
 
-    pub fn echo(&self, oldest_ask: [u8; 3]) -> Echo {
+    pub fn echo(&self, oldest_ask: [u8; 3], has_room: bool) -> Echo {
         let admission = |place: usize| Admission {
             reservation: place.min(self.reservations),
             rover: self.admitted[place].sign,
         };
         Echo {
             oldest_ask,
+            has_room,
             granted: self.granted,
             admitted: self.due().into_iter().map(admission).collect(),
         }
