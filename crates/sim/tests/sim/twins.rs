@@ -1,5 +1,7 @@
 //! Whether a run commits follows from the fixed stations alone, since a change shows posts a commit.
 
+use std::ops::Range;
+
 use quiet_mesh_core::{Catalog, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::air::Reception;
@@ -48,14 +50,17 @@ impl Probe for Record {
     }
 }
 
-/// Plays the faults of `seed` with one rover in `step` on, or none for 0. Busy ones send long orders.
+/// Plays the same faults with one rover in `step` on, or none for 0. Busy ones send long orders.
 fn play(
     scenario: &Scenario,
-    seed: u64,
     (step, is_busy): (StationId, bool),
-    mut record: Record,
+    crowded_out: Option<usize>,
 ) -> Record {
-    let (mut scenario, rng) = (scenario.clone(), &mut SmallRng::seed_from_u64(seed));
+    let mut record = Record {
+        crowded_out,
+        ..Record::default()
+    };
+    let (mut scenario, rng) = (scenario.clone(), &mut SmallRng::seed_from_u64(0));
     let algorithm = resolve(Catalog::default(), "census sites orders");
     scenario.class.fit(&*algorithm);
     let mut sim = Sim::new(&player::setup(&scenario, algorithm, 1).unwrap());
@@ -110,34 +115,26 @@ fn play(
 #[test]
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
-    let relays = relays(&scenario).len();
-    for seed in [0] {
-        let empty = play(&scenario, seed, (0, false), Record::default());
-        println!("DBG {:?} {relays}", empty.commits);
-        for rovers in [(ROVERS, true), (7, false), (1, true)] {
-            let twin = play(&scenario, seed, rovers, Record::default());
-            assert_eq!(twin.commits, empty.commits, "{seed}, {rovers:?}");
-            assert!(twin.progress == empty.progress, "{seed}, {rovers:?}");
-            assert!(twin.holders == empty.holders, "{seed}, {rovers:?}");
-            assert!(twin.plans == empty.plans, "{seed}, {rovers:?}");
-        }
+    let (relays, empty) = (relays(&scenario).len(), play(&scenario, (0, false), None));
+    let kinds = [0..1, 1..relays * 3 / 4, relays * 3 / 4..relays];
+    let is_played = |kind: &Range<usize>| empty.commits.iter().any(|it| kind.contains(it));
+    assert!(
+        kinds.iter().all(is_played),
+        "none, some and most commit: {:?}",
+        empty.commits
+    );
+    for rovers in [(ROVERS, true), (7, false), (1, true)] {
+        let twin = play(&scenario, rovers, None);
+        assert_eq!(twin.commits, empty.commits, "{rovers:?}");
+        assert!(twin.progress == empty.progress, "{rovers:?}");
+        assert!(twin.holders == empty.holders, "{rovers:?}");
+        assert!(twin.plans == empty.plans, "{rovers:?}");
     }
 }
 
 #[test]
 fn they_would_not_if_rovers_took_the_relays_frames() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
-    let [empty, full] = [0, 1].map(|step| {
-        let crowded_out = Some(0);
-        play(
-            &scenario,
-            0,
-            (step, false),
-            Record {
-                crowded_out,
-                ..Record::default()
-            },
-        )
-    });
+    let [empty, full] = [0, 1].map(|step| play(&scenario, (step, false), Some(0)));
     assert_ne!(empty.commits, full.commits);
 }

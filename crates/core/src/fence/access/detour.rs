@@ -29,8 +29,8 @@ const SHORE: f64 = 1.6;
 /// would often do outward, but the same turns played backward must carry rows inward.
 const APART: [f64; 2] = [1.5, 1.4];
 
-/// In reaches. A listener's first turns hand its rows to those so near.
-const FIRST_TURNS: f64 = 0.45;
+/// The share of their range over which a listener's first turns are sure to hand its rows on.
+const FIRST_TURNS: f64 = 0.9;
 
 /// One that has no speaker so near gets a slot of its own in every so many. Those within two reaches give that up.
 const SLOTS_A_HANDOVER: usize = 16;
@@ -145,7 +145,8 @@ fn give_turns(layout: &Layout, nodes: &mut [Node], free: usize, nth: usize, take
         |it: &Node| fence.path_m(it.station, station),
         fence.design.reach_m,
     );
-    let takes_rows = |it: &Node| it.turns.count_ones() > 3 && path_m(it) < FIRST_TURNS * reach_m;
+    let first_m = FIRST_TURNS * (fence.design.ladder()).range_m(layout.first_turns_step(station));
+    let takes_rows = |it: &Node| it.turns.count_ones() > 3 && path_m(it) < first_m;
     if !nodes[nth].is_listener || nodes.iter().any(takes_rows) {
         return 0;
     }

@@ -279,15 +279,7 @@ impl RelayScheduler {
         let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
         let design = layout.fence().design;
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
-        // To the next listener of a colour, which has the same first turns.
-        let rivals = own_colour.filter(|_| block.stage.is_inward());
-        let rivals = rivals
-            .iter()
-            .flat_map(|&it| layout.open(it))
-            .filter(|&&it| it != self.station);
-        let next_m =
-            (rivals.map(|&it| layout.apart_m(it, self.station))).fold(design.reach_m, f64::min);
-        let half_way = design.ladder().short_of(next_m / 2.0).unwrap_or(top);
+        let first_turn = (block.stage.is_inward()).then(|| layout.first_turns_step(self.station));
         let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
         let open = self.opening().filter(|it| {
             let has_acknowledged = |it: &&Caller| self.pledges.acknowledged.contains(&it.station);
@@ -379,7 +371,7 @@ impl RelayScheduler {
                     or_listen(match offset.checked_sub(shape.first_turns()) {
                         _ if !block.stage.is_inward() => has_turn(offset).then_some(top),
                         Some(since) => has_turn(!since).then_some(top),
-                        None => (own_colour == Some(colour)).then_some(half_way),
+                        None => first_turn.filter(|_| own_colour == Some(colour)),
                     })
                 }
             }

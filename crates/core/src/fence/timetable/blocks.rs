@@ -57,8 +57,8 @@ impl Timetable {
             },
             contests: sizing.contests(),
             budget,
-            // A fifth more, since frames are lost.
-            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 6 / 5,
+            // A third more, since frames are lost.
+            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
             blocks: Vec::new(),
         };
         it.silence();

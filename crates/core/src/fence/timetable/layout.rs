@@ -10,7 +10,7 @@ use once_cell::race::OnceBox;
 use super::shape::Shape;
 use super::waves::Waves;
 use crate::Place;
-use crate::fence::{Fence, Index};
+use crate::fence::{Fence, Index, Step};
 use crate::wire::mix::mix;
 
 /// Terrain may carry an answer this much further than to its listener.
@@ -216,6 +216,14 @@ impl Layout {
     /// The distance between two stations.
     pub fn apart_m(&self, a: Index, b: Index) -> f64 {
         self.places[usize::from(a)].distance(self.places[usize::from(b)])
+    }
+
+    /// The power of a listener's first turns: half way to the next of its colour, which has the same ones.
+    pub(crate) fn first_turns_step(&self, listener: Index) -> Step {
+        let (design, own) = (self.fence.design, self.colour(listener));
+        let rivals = (own.iter().flat_map(|&it| self.open(it))).filter(|&&it| it != listener);
+        let next_m = (rivals.map(|&it| self.apart_m(it, listener))).fold(design.reach_m, f64::min);
+        (design.ladder().short_of(next_m / 2.0)).unwrap_or(design.ladder().top())
     }
 
     /// How ill one station would do in another's turns. To be as far along the fence counts most, so
