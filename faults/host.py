@@ -136,7 +136,7 @@ async def announce(epoch: Path, station: Station, log: Log, clock: Clock) -> Non
     roster = json.loads((epoch / "roster.json").read_text())
     notice = NOTICE_RUNS_ON_CELLS if station.schedule() == "cells" else NOTICE_RUNS
     await clock.act_at(roster["first_run"] - notice + MOMENT)
-    command = ["rekey", str(station.folder), "--catch-up", "--from", str(epoch / "announcement")]
+    command = ["rekey", str(station.folder), "--from", str(epoch / "announcement")]
     while await (await asyncio.create_subprocess_exec(station.program, *command)).wait():
         # Its station may be down until the clock moves on.
         await clock.act_at(clock.now + MOMENT)

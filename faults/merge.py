@@ -89,6 +89,11 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     timeline_of |= {station: it for it in timelines for station in it.stations}
     air = timeline.air
     epochs = [it for it in lines if it["type"] == "epoch"]
+    commits = [it["last_commit"] for it in lines if it["type"] == "status" and it["last_commit"]]
+    for epoch in epochs:
+        # It begins after the run that commits it, which may be late.
+        earlier = (it["run"] + 1 for it in commits if it["epoch"] < epoch["epoch"])
+        epoch["first_run"] = max([epoch["first_run"], *earlier])
     # A retired rover is silent for good.
     for epoch in epochs:
         since = timeline.span(min(epoch["first_run"], timeline.runs) - 1)[1] - 2 * skew
@@ -224,7 +229,9 @@ def epoch_of(run: int, epochs: list[Line]) -> Line:
 
 
 def knows(status: Line, epoch: Line) -> bool:
-    return bool((status["next_epoch"] or status)["epoch"] >= epoch["epoch"])
+    """Whether it is in that epoch, or holds it and has heard it commit."""
+    has_heard = (status["last_commit"] or {}).get("run", -2) + 1 == epoch.get("first_run")
+    return bool((has_heard and status["next_epoch"] or status)["epoch"] >= epoch["epoch"])
 
 
 def steady_in(run: int, timeline: Timeline, faults: list[Line], stations: set[int]) -> set[int]:

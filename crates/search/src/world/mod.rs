@@ -160,7 +160,7 @@ impl<D: Drive> World<D> {
     }
 
     pub(crate) fn does_fence_vote(&self) -> bool {
-        self.sim.fleet().link().electorate().is_fixed
+        !self.relays.is_empty()
     }
 
     /// Every id on the roster.

@@ -9,6 +9,9 @@ use quiet_mesh_core::{Fleet, Role, Run, ScheduleKind, Site, StationId};
 use super::{Backend, Player};
 use crate::air::{Piece, Service};
 
+/// The whole runs in reach after which a rover that has missed an epoch must have it, and a relay.
+const RUNS_TO_CATCH_UP: [u32; 2] = [1, 6];
+
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
     up: Vec<StationId>,
@@ -37,8 +40,9 @@ impl<S: Backend> Player<'_, S> {
     }
 
     /// Records who was owed a commit, and who else would be if long links could be relied on.
-    pub(super) fn record_joined(&self, run: Run) {
-        let (fleet, site) = (self.fleet(), &self.experiment.setup.site);
+    pub(super) fn record_joined(&mut self, run: Run) {
+        let epoch = self.epoch(Run::MAX).clone();
+        let (fleet, site) = (&epoch.fleet, &self.experiment.setup.site);
         if let Some(fence) = fleet.fence().map(|it| it.fence()) {
             let moved = self.moved(run, fence);
             let Piece {
@@ -100,7 +104,7 @@ impl<S: Backend> Player<'_, S> {
 
     /// The piece of the fence with a quorum of fixed stations that were up and uncut for all of `run`,
     /// and the rovers that were up for all of it and that it served.
-    fn served(&self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
+    fn served(&mut self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
@@ -108,12 +112,26 @@ impl<S: Backend> Player<'_, S> {
             |id| !moved.contains(&id) && self.moments.iter().all(|it| self.is_up_at(it, id));
         let mut rovers = self.experiment.scenario.rovers();
         rovers.retain(|&id| self.fleet().is_rover(id));
-        let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
+        let service = Service::new(fence, &mesh);
+        let is_late = |id: StationId, runs: u32| {
+            let own = &self.conditions[usize::from(id)];
+            own.epoch.fleet.epoch() < self.fleet().epoch() && own.runs_in_reach < runs
+        };
+        let mut piece = service.best_piece(&rovers, stayed_up, is_uncut);
+        let in_reach = piece.relays.clone();
+        let is_out = |id| has(&in_reach, id) && is_late(id, RUNS_TO_CATCH_UP[1]);
+        if in_reach.iter().any(|&id| is_out(id)) {
+            piece = service.best_piece(&rovers, |id| stayed_up(id) && !is_out(id), is_uncut);
+        }
+        let served = piece.rovers.clone();
+        piece.rovers.retain(|&id| !is_late(id, RUNS_TO_CATCH_UP[0]));
+        for (id, own) in (0..).zip(&mut self.conditions) {
+            let was_in_reach = has(&in_reach, id) || has(&served, id);
+            own.runs_in_reach = (own.runs_in_reach + 1) * u32::from(was_in_reach);
+        }
         let voters = fixed_voters(self.fleet());
         let here = piece.relays.iter().filter(|it| voters.contains(it)).count();
-        let has_quorum =
-            here >= quorum_of(voters.len()) || self.is_quorum(&piece.rovers) && voters.is_empty();
-        let is_owed = has_quorum && self.fleet().plays(run) && !self.air_lost;
+        let is_owed = here >= quorum_of(voters.len()) && self.fleet().plays(run) && !self.air_lost;
         if is_owed { piece } else { Piece::default() }
     }
 
