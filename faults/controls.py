@@ -209,7 +209,8 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
         dark = changed(
             lambda it: aborted(it) if it["type"] == "outcome" and it["run"] == few["run"] else it
         )
-        dark.events = [it for it in dark.events if not joined_in(it) or it["run"] == few["run"]]
+        others = [it for it in joined if it is not few]
+        dark.events = [it | {"stations": []} if it in others else it for it in dark.events]
         yield "an abort while most rovers are off", "progress", dark
         wipe |= {"at": {"run": 0, "slot": 0}, "stations": list(rovers)}
         undone = changed(

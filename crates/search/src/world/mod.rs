@@ -36,6 +36,8 @@ use crate::Drive;
 use crate::marks::Story;
 use crate::meshes::by_rank;
 
+const RUNS_FOR_A_RECEIPT: usize = 32;
+
 /// What the world knows of one station.
 #[derive(Default)]
 struct Dossier<Image> {
@@ -274,11 +276,17 @@ impl<D: Drive> World<D> {
         false
     }
 
-    /// Plays calm runs until every order has ended. Returns false if `runs` in a row end none.
+    /// Plays calm runs until every order has ended. Returns false if `runs` in a row end none. On a fence no rover
+    /// may have heard the run that carried one, and if it cannot be repeated, it waits out the time for a receipt.
     pub fn finish_orders(&mut self, runs: usize) -> bool {
         let open = |world: &Self| world.senders.iter().filter(|it| it.is_open).count();
         let mut idle_runs = 0;
-        while let (before @ 1.., true) = (open(self), idle_runs < runs) {
+        let patience = |world: &Self| {
+            let mut open = world.senders.iter().filter(|it| it.is_open);
+            let may_wait = world.does_fence_vote() && open.all(|it| it.is_past_repeating());
+            runs + RUNS_FOR_A_RECEIPT * usize::from(may_wait)
+        };
+        while let (before @ 1.., true) = (open(self), idle_runs < patience(self)) {
             self.play_run();
             idle_runs = (idle_runs + 1) * usize::from(open(self) == before);
         }

@@ -31,6 +31,10 @@ impl Sender {
         }
     }
 
+    pub fn is_past_repeating(&self) -> bool {
+        self.order.last_run.is_some() || self.fate == Some(OrderFate::Withdrawing)
+    }
+
     /// Asks after the order, and sends it again if its station has no record of it.
     pub fn serve(&mut self, sim: &mut Sim<impl Store + Send>, witness: &mut Witness) {
         let station = self.station;
