@@ -78,7 +78,7 @@ impl Chain {
             Holder::AsIn(epoch) => self.membership(id, epoch),
         };
         let mut next = Epoch {
-            fixed: Vec::new(),
+            fixed: last.fixed.clone(),
             number,
             start: change.start,
             season: change.season,
