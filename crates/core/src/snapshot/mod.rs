@@ -135,13 +135,19 @@ impl Snapshot {
 
     /// Leaves a salt in only the `most` latest terms of the rows whose writers know them without it, as its
     /// run's `entries` show. A claimant knows its row by nothing else until it has committed that.
-    fn forget_owners_salts(&mut self, most: usize, entries: &[(StationId, Entry)]) {
+    /// The writers of the `absent` rows are known to do so.
+    fn forget_owners_salts(
+        &mut self,
+        most: usize,
+        entries: &[(StationId, Entry)],
+        mut absent: Vec<StationId>,
+    ) {
         let is_known = |(id, entry): &&(_, Entry)| match self.rows.run(*id) {
             written if written == self.run() => entry.claim.is_none(),
             written => written <= entry.committed,
         };
-        let known = Vec::from_iter(entries.iter().filter(is_known).map(|it| it.0));
-        self.rows.forget_salts(known, most);
+        absent.extend(entries.iter().filter(is_known).map(|it| it.0));
+        self.rows.forget_salts(absent, most);
     }
 
     /// Forgets the older half of its handovers and adopted runs, but never the run that it follows.

@@ -63,7 +63,7 @@ impl Proposal {
     /// Lays the entries of `run` on their base.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>) -> Result<Self, WhyNot> {
         let mut proposal = Proposal::draft_with_every_salt(fleet, run, papers)?;
-        (proposal.snapshot).forget_owners_salts(MOST_GOSSIPED_SALTS, papers.entries);
+        (proposal.snapshot).forget_owners_salts(MOST_GOSSIPED_SALTS, papers.entries, Vec::new());
         Ok(proposal)
     }
 

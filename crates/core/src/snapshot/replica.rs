@@ -46,7 +46,7 @@ struct Cut {
     entries: Vec<(StationId, SealedEntry)>,
     enclosures: Enclosures,
     has_orders: bool,
-    /// Of the entrants that know their rows without them, so many keep their salts.
+    /// Of the rovers that know their rows without them, so many keep their salts.
     salts: usize,
     /// How often the snapshot's lists are halved.
     halvings: usize,
@@ -149,7 +149,7 @@ impl Replica {
             .iter()
             .for_each(|it| enclosures.take_state(it));
         let mut cut = Cut {
-            salts: entries.len(),
+            salts: self.fleet.class().rovers(),
             entries,
             enclosures,
             has_orders: true,
@@ -176,7 +176,7 @@ impl Replica {
                 bytes = (longer.map(with_salts_of).find(|it| it.0)).map_or(bytes, |it| it.2);
             }
             if is_crowded {
-                cut.salts /= 2;
+                cut.salts = cut.salts * 3 / 4;
             } else if fits || !self.cut_more(&mut cut, draft) {
                 bytes.resize(bytes.len().max(len), 0);
                 return bytes;
@@ -235,7 +235,17 @@ impl Replica {
         let joined =
             |alias| (cut.entries.iter().find(|it| it.0 == alias)).map_or(0, |it| it.1.joined);
         let mut snapshot = base.laid(&self.sealed, head, &entries, joined);
-        snapshot.forget_owners_salts(cut.salts, &entries);
+        let claimants = entries.iter().filter(|it| it.1.claim.is_some());
+        snapshot.rows.mark_salts(claimants.map(|it| it.0));
+        let is_known = |&alias: &StationId| {
+            let row = snapshot.row(alias);
+            (row.claimed, row.claim_salt) == (None, 0)
+        };
+        let absent = snapshot
+            .ids()
+            .filter(is_known)
+            .filter(|it| entries.binary_search_by_key(it, |it| it.0).is_err());
+        snapshot.forget_owners_salts(cut.salts, &entries, absent.collect());
         (0..cut.halvings).for_each(|_| _ = snapshot.halve_lists());
 
         let header = *snapshot.header().expect("a proposal has a run");

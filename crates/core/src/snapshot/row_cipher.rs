@@ -114,6 +114,7 @@ impl RowCipher {
                 row.values = (self.own).seal_values(tweak(alias, snapshot.run(), true), row.values);
                 sealed.rows.set(alias, row);
             }
+            sealed.rows.mark_salts(sealed.ids());
             let epoch = self.fleet.epoch();
             let enclosures = Enclosures {
                 epoch,
@@ -216,6 +217,7 @@ impl RowCipher {
                 let (mut row, handed) = (sealed.row(alias), handed(alias).map(|it| it.run));
                 let tweak = tweak(alias, handed.or(row.name.run), handed.is_some());
                 row.values = sealing.open_values(tweak, row.values);
+                row.claim_salt = snapshot.row(self.id_of(alias)).claim_salt;
                 if !(enclosed.steps.iter()).any(|it| Some(it.page.run) == row.name.run) {
                     clear(&mut row.values, self.fleet.fields(), FieldKind::Memo);
                 }
@@ -399,7 +401,8 @@ fn renamed(snapshot: &Snapshot, fleet: &Fleet, name: impl Fn(StationId) -> Stati
     copy.rows = Rows::new(fleet, &strays);
     for id in rovers(fleet).chain(strays) {
         let mut row = snapshot.row(id);
-        row.values = Values::default();
+        (row.values, row.claim_salt) =
+            (Values::default(), row.claimed.map_or(0, |_| row.claim_salt));
         copy.rows.set(name(id), row);
     }
     copy

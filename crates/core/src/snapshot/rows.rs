@@ -21,6 +21,9 @@ const NAME_COLUMNS: usize = RUN_COLUMNS + 2;
 /// Then come the claim's salt and whether the row is early, and then the values.
 const FIRST_VALUE: usize = NAME_COLUMNS + 2;
 
+/// In a relay's snapshot, this marks a row whose writer may know it by its salt alone.
+pub(super) const NEEDS_SALT: Salt = 1;
+
 /// Names the entry that wrote a row. One start of one rover made it, and logged it first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Name {
@@ -65,7 +68,7 @@ pub(crate) struct Row {
     pub values: Values,
     /// The run of the latest claim since then, which was granted and did not count.
     pub claimed: Option<Run>,
-    /// That claim's salt, or 0.
+    /// That claim's salt. With none it is 0, or [`NEEDS_SALT`].
     pub claim_salt: Salt,
     /// Whether it may have an input that a wrong clock has dated after its run.
     pub is_early: bool,
@@ -133,6 +136,17 @@ impl Rows {
             let mut row = self.get(id);
             if !row.name.salt.is_none() {
                 row.name.salt.0 >>= Salt::BITS - bits;
+                self.set(id, row);
+            }
+        }
+    }
+
+    /// Gives these rows the mark [`NEEDS_SALT`], unless they are claimed.
+    pub fn mark_salts(&mut self, ids: impl Iterator<Item = StationId>) {
+        for id in ids {
+            let mut row = self.get(id);
+            if row.claimed.is_none() && !row.name.salt.is_none() {
+                row.claim_salt = NEEDS_SALT;
                 self.set(id, row);
             }
         }

@@ -310,6 +310,26 @@ fn days_of_shifts_cost_no_member_and_no_order() {
     }
 }
 
+/// Each rover comes and goes by itself, and the fence is often off, so rows have every age and term.
+#[test]
+fn nor_does_a_season_in_which_each_rover_keeps_its_own_hours() {
+    let (mut table, rng) = (
+        Table::new(800, &["census"], 0),
+        &mut SmallRng::seed_from_u64(1),
+    );
+    let (mut is_on, mut longest) = ([true; 800], 0);
+    for run in 0..400 {
+        table.play(|id| is_on[usize::from(id)] && !mix(!run, id.into()).is_multiple_of(20));
+        (is_on.iter_mut()).for_each(|it| *it ^= rng.random_ratio(1, if *it { 48 } else { 96 }));
+        table.run += 700 * Run::from(run % 100 == 99);
+        longest = longest.max(table.used());
+    }
+    let salts = (0..800)
+        .filter(|&id| !table.snapshot.row(id).name.salt.is_none())
+        .count();
+    println!("{longest} of {} bytes, {salts} salts", table.len);
+}
+
 #[test]
 fn a_long_season_of_restarts_and_one_of_every_rover_cost_no_member() {
     let mut table = Table::new(800, &["census"], 0);

@@ -17,7 +17,10 @@ pub(crate) fn max_len(len: usize) -> usize {
 }
 
 pub(crate) fn write(bits: &mut BitWriter<'_>, numbers: &[u32]) {
-    let common = majority(numbers);
+    write_around(bits, numbers, majority(numbers));
+}
+
+fn write_around(bits: &mut BitWriter<'_>, numbers: &[u32], common: u32) {
     let others = || (0u64..).zip(numbers).filter(|it| *it.1 != common);
     let count = others().count();
     let low = gap_bits(numbers.len(), count);
@@ -71,19 +74,21 @@ pub(crate) fn write_ranked(bits: &mut BitWriter<'_>, numbers: &[u32]) {
         .zip(&ranked)
         .for_each(|(rank, &it)| _ = counts.insert(it, rank));
     let ranks = Vec::from_iter(numbers.iter().map(|it| counts[it] as u32));
-    let len = |numbers: &[u32]| {
+    let len = |numbers: &[u32], common| {
         let mut bytes = vec![0; max_len(numbers.len())];
         let mut bits = BitWriter::new(&mut bytes);
-        write(&mut bits, numbers);
+        write_around(&mut bits, numbers, common);
         8 * max_len(numbers.len()) - bits.room()
     };
-    let is_ranked = u16::BITS as usize + len(&ranked) + len(&ranks) < len(numbers);
+    let common = ranked.first().copied().unwrap_or(0);
+    let is_ranked = u16::BITS as usize + len(&ranked, 0) + len(&ranks, 0) < len(numbers, common);
     bits.put(is_ranked.into(), 1);
-    if is_ranked {
-        bits.put(ranked.len() as u64, u16::BITS);
-        write(bits, &ranked);
+    if !is_ranked {
+        return write_around(bits, numbers, common);
     }
-    write(bits, if is_ranked { &ranks } else { numbers });
+    bits.put(ranked.len() as u64, u16::BITS);
+    write_around(bits, &ranked, 0);
+    write_around(bits, &ranks, 0);
 }
 
 pub(crate) fn read_ranked(bits: &mut BitReader<'_>, len: usize) -> Result<Vec<u32>, Malformed> {

@@ -137,7 +137,7 @@ fn rovers_that_each_work_one_run_alone_lose_no_step() {
 }
 
 #[test]
-fn a_night_unseats_no_coordinator_and_frees_no_site_and_its_runs_count_nobody() {
+fn a_night_frees_no_site_and_its_runs_count_nobody() {
     let mut crew = Crew::new(12, 1_000.0, "census sites:2");
     set(&mut crew.sim, 5, "site", 9);
     crew.work(4..8, 2);
