@@ -11,7 +11,7 @@ Tried as a field lead would, 0.14.0 was a count to trust and nothing to run a cr
 | Choice | Taken | Not built, and why |
 |---|---|---|
 | Who draws the page | The gateway. A script fetches it every 3 s, and swaps the parts that differ | A page drawn from JSON needs the wording twice, and a dozen tests that an alarm is absent would have passed on an empty shell |
-| How `rovers` gets it | From the history's file, with the time of a second file as a heartbeat | Over HTTP it needs the port and the secret, and says nothing once the gateway is dead. A lock stays held by a gateway that hangs |
+| How `rovers` gets it | From a file beside the history, whose time is the gateway's heartbeat | Over HTTP it needs the port and the secret, and says nothing once the gateway is dead. A lock stays held by a gateway that hangs |
 | The ground | From the scenario, at the gateway | A fenced station has none, and giving it one would lengthen every move over the air. The fence does come from the station, by `/v1/map` |
 | A run with no members | Everyone is missing, and the totals hold | The old page kept the last list, which is wrong for a night with every rover off |
 
@@ -54,6 +54,7 @@ The summary is made afresh from the whole file after each run, at about 0.2 s a 
 ## Wrong guesses
 
 - The first `rovers` put its lines together in Rust, in 265 lines. A second template beside the page's does it in 42.
+- `rovers` first read the console from the history. The browser's test stopped a gateway in the middle of a commit, and `rovers` failed on the lock after a minute. A write-ahead log would mend that for `export` too, but one that is left after a power cut damages a backup that is copied into the history's place. So the console has a file of its own, and `export` and `backup` still wait for a gateway that hangs in a write.
 - The order form showed for a fleet with no orders, since its `display` outranked `hidden`. Only a screenshot showed it.
 - "Planned to start at this place, 51 s ago" read as a fix of 51 s ago. It now says when the plan was written.
 

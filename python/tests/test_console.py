@@ -101,6 +101,7 @@ def test_the_history_outlasts_kills_seasons_and_its_disk(camp: Camp) -> None:
     Path(ROVER, "gateway/history.sqlite").write_bytes(b"damage" * 999)
     url = camp.gateway("")
     camp.await_page(url, "move it away")
+    until(lambda: "move it away" in camp.run(f"rovers {ROVER}"))
     assert "not a database" in camp.run(f"backup {ROVER} backup", code=2)
     assert "not a database" in camp.run(f"restore {ROVER} mesh/stations.csv", code=2)
     assert "would destroy" in camp.run("export backup --out backup", code=2)

@@ -1,7 +1,9 @@
-//! Keeps the history up with the archive and the rows, and leaves the console there for `quiet-mesh rovers`.
+//! Keeps the history up with the archive and the rows, and leaves the console beside it for `quiet-mesh rovers`.
 //!
 //! It is a part of its own, so a history that is damaged or slow holds up no input and no result.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -24,6 +26,7 @@ pub(crate) struct Recorder {
     path: PathBuf,
     /// A step that fails closes it, since it may be moved away or put back.
     open: Option<Open>,
+    shown: Option<(Console, File)>,
 }
 
 struct Open {
@@ -35,10 +38,43 @@ struct Open {
 
 impl Recorder {
     pub fn new(path: PathBuf) -> Self {
-        Recorder { path, open: None }
+        let (open, shown) = (None, None);
+        Recorder { path, open, shown }
     }
 
     pub fn step(&mut self, gateway: &Gateway) -> Result<()> {
+        let kept = self.catch_up(gateway);
+        let console = gateway.console(Timestamp::now())?;
+        // Until its station has once answered, a restored console knows more.
+        if !console.rovers.is_empty() {
+            self.show(&console)?;
+            if let Some(mut open) = self.open.take() {
+                if open.saved.as_ref() != Some(&console) {
+                    open.history.set_note(console::NOTE, &console)?;
+                    open.saved = Some(console);
+                }
+                self.open = Some(open);
+            }
+        }
+        kept.inspect(|()| gateway.view().report(Part::History, None))
+    }
+
+    fn show(&mut self, console: &Console) -> Result<()> {
+        let latest = console::latest_beside(&self.path);
+        if let Some((_, file)) =
+            (self.shown.as_ref()).filter(|it| it.0 == *console && latest.exists())
+        {
+            return Ok(file.set_modified(SystemTime::now())?);
+        }
+        let draft = latest.with_added_extension("new");
+        let mut file = create_private(&draft)?;
+        file.write_all(&serde_json::to_vec(console)?)?;
+        fs::rename(draft, latest)?;
+        self.shown = Some((console.clone(), file));
+        Ok(())
+    }
+
+    fn catch_up(&mut self, gateway: &Gateway) -> Result<()> {
         let mut open = match self.open.take().filter(|_| self.path.exists()) {
             Some(open) => open,
             None => Open {
@@ -54,16 +90,6 @@ impl Recorder {
         if open.summarised.replace(edition) != Some(edition) || has_news {
             let summary = Summary::load(&open.history, &gateway.setting.zone)?;
             gateway.view().summary = summary;
-        }
-        gateway.view().report(Part::History, None);
-        let console = gateway.console(Timestamp::now())?;
-        // Until its station has once answered, a restored console knows more.
-        if !console.rovers.is_empty() {
-            if open.saved.as_ref() != Some(&console) {
-                open.history.set_note(console::NOTE, &console)?;
-                open.saved = Some(console);
-            }
-            create_private(&console::heartbeat(&open.history))?.set_modified(SystemTime::now())?;
         }
         self.open = Some(open);
         Ok(())

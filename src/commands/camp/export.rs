@@ -67,7 +67,7 @@ impl Export {
     pub(super) fn run(self) -> Result<()> {
         let path = History::locate(&self.folder);
         let history = History::open(&path)?;
-        let console = Console::saved(&history, Timestamp::now())?;
+        let console = Console::saved(&path, Timestamp::now())?;
         let zone = time_zone(self.time_zone.as_deref().or(console.time_zone.as_deref()))?;
         let is_placed = |it: &Position| it.lat.is_some();
         let has_places = match self.by.contains(&By::Relay) {

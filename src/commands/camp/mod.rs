@@ -49,7 +49,7 @@ impl Command {
         match self {
             Command::Rovers(Rovers { folder, all, json }) => {
                 let now = Timestamp::now();
-                let console = Console::saved(&History::open(&History::locate(&folder))?, now)?;
+                let console = Console::saved(&History::locate(&folder), now)?;
                 Ok(print(match json {
                     true => serde_json::to_string(&console)?,
                     false => lines(&console, all, quoted, now)?,

@@ -2,7 +2,8 @@
 //!
 //! Invariant: nothing that a run found leaves here without that run, and without saying whether it is current.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::civil::Date;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{Census, Day, History, Moment};
 
-/// Its name among the history's notes.
+/// Its name among the history's notes, from which a backup has the names and places.
 pub(crate) const NOTE: &str = "console";
 
 /// The gateway asks its station every second, and looks at the console twice as often.
@@ -189,9 +190,11 @@ pub struct Message {
     pub given: Moment,
 }
 
-/// The file beside a history whose time says when its gateway last found the saved console right.
-pub(crate) fn heartbeat(history: &History) -> PathBuf {
-    history.path().with_added_extension("alive")
+/// The file beside a `history` that has its gateway's console. Its time says when that was last found right.
+///
+/// A gateway that hangs in a write keeps the history locked, and that is when this is most needed.
+pub(crate) fn latest_beside(history: &Path) -> PathBuf {
+    history.with_added_extension("console")
 }
 
 impl Doubt {
@@ -202,12 +205,21 @@ impl Doubt {
 }
 
 impl Console {
-    /// The last that a gateway saved in its `history`. None of it is current unless that gateway is at work `now`.
-    pub fn saved(history: &History, now: Timestamp) -> Result<Self> {
-        let beat = heartbeat(history).metadata().and_then(|it| it.modified());
-        let beat = beat.ok().and_then(|it| Timestamp::try_from(it).ok());
-        let mut console: Console =
-            (history.note(NOTE)?).context("the gateway has yet to hear from its station")?;
+    /// The last that a gateway saved beside its `history`, or in it. None of it is current unless that gateway is at work `now`.
+    pub fn saved(history: &Path, now: Timestamp) -> Result<Self> {
+        let latest = || {
+            let file = latest_beside(history);
+            let beat = Timestamp::try_from(file.metadata()?.modified()?)?;
+            anyhow::Ok((serde_json::from_slice(&fs::read(file)?)?, Some(beat)))
+        };
+        let noted = || {
+            let console = History::open(history)?.note::<Console>(NOTE)?;
+            anyhow::Ok((
+                console.context("the gateway has yet to hear from its station")?,
+                None,
+            ))
+        };
+        let (mut console, beat): (Console, _) = latest().or_else(|_| noted())?;
         if beat.is_none_or(|it| (now.as_second() - it.as_second()).abs() > SILENT_AFTER_S) {
             let text = "No gateway keeps this history up, so what has happened since is not known";
             console.doubt = Some(Doubt::new("no-gateway", text, beat));

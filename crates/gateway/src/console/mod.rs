@@ -15,7 +15,7 @@ pub use findings::{
     Absence, Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Message, Order,
     Position, Relay, Rover, Tallies,
 };
-pub(crate) use findings::{NOTE, heartbeat};
+pub(crate) use findings::{NOTE, latest_beside};
 pub use render::lines;
 pub(crate) use setting::Setting;
 pub use setting::time_zone;

@@ -198,7 +198,7 @@ fn a_day_is_exact_only_if_the_runs_at_its_edges_are_known_and_a_backup_fills_the
     assert_eq!(
         History::open(&backup)
             .unwrap()
-            .merge_into(spare.history.path(), false)
+            .merge_into(&spare.folder.path().join("history"), false)
             .unwrap(),
         80
     );

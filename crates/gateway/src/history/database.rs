@@ -107,10 +107,6 @@ impl History {
             .pragma_query_value(None, name, |it| it.get(0))?)
     }
 
-    pub(crate) fn path(&self) -> &Path {
-        &self.path
-    }
-
     /// Changes whenever another process has written.
     pub(crate) fn edition(&self) -> Result<i64> {
         self.pragma("data_version")
