@@ -74,6 +74,10 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if it was sent before that was back | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |
 | The five unit tests of the crew's page, its part of the live page's test, and three patterns in `test_gateway.py` | The console has replaced that page. `console/tests.rs` and `console.mjs` play the same troubles, seasons and names | No calm word may show in any trouble, as before. A run with no members now lists every rover as missing, where it kept the last list. The curve's path is no longer asserted, since a table of days has replaced it |
+| `tests_of_sealing`: `without_its_state_a_proposal_opens_only_…`, `a_proposal_that_no_rover_heard_is_passed_over`, `there_is_no_proposal_if_the_rows_alone_are_too_long` | They pinned rules that have gone: every proposal opens, a fence builds on what a quorum names, and none is refused | `it_does_so_through_empty_runs_and_epochs` opens each with no snapshot, and `whatever_rovers_send_…` holds each to one length |
+| `a_run_that_every_voter_has_lost_…` (two) and their known issue, `known_issue_a_rover_whose_votes_…`, `known_issue_rovers_in_three_shifts_…`, `known_issue_on_a_slow_radio_it_does_too` | Each is now a plain test | The first keeps only the hardest case, and loses states at random in the property test. Three shifts are checked over 21 runs, not 9 |
+| The three tests of cuts in `tests_of_sealing` | They cut by other numbers of bytes, two with the spare salts gone, since those now go first | They assert the same cuts. The sealed and the plain proposal are compared once settled, since receipts are now taken then |
+| `a_proposal_well_over_its_room_crosses_a_thinned_fence` | No proposal is over its room. It is `a_proposal_with_the_longest_state_…`, in a class that has room for the state | The same fence, failures and assertion. A class with no room for its state now leaves rovers out sooner |
 
 ## The second reading
 

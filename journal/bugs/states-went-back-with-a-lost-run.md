@@ -20,3 +20,5 @@ The members of such a run are the rows that it wrote, and they are still there. 
 **What is left.** If the state of `sites` or of a custom algorithm never reached a relay, nothing has it any more. The run is then passed over whole, and `follows` says so. Building on it with an older state would give out sites twice without a sign. Refusing to draft without the state would abort owed runs in plain use, whenever a small fleet's parcels go to a rover that has missed a run. Neither was built.
 
 **Test.** `a_run_that_every_voter_has_lost_keeps_its_states_however_often_that_happens`.
+
+**Since 0.15.0** every proposal carries [the state and each step since](../a-table-that-relays-keep.md#states), so nothing is left.
