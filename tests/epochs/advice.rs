@@ -6,13 +6,19 @@ use crate::fleet::ROVERS;
 
 #[test]
 fn a_change_warns_if_the_fleet_has_lost_its_quorum_since_the_last_commit() {
-    let warns = |up: usize| {
+    let warns = |lacking: usize| {
         let mut fleet = in_the_field();
-        (up..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
+        let (relays, quorum) = (
+            fleet.stations.len() - ROVERS,
+            fleet.status(0)["quorum"].take(),
+        );
+        let up = quorum.as_u64().unwrap() as usize - lacking;
+        assert!(2 * up > relays, "the command would refuse");
+        fleet.stations.retain(|&id, _| id < ROVERS + up);
         fleet.play(2..=3);
         let output = run(fleet.dir(), &format!("fleet stolen fleet 7 {VIA}"));
         assert!(output.status.success(), "{output:?}");
-        String::from_utf8_lossy(&output.stderr).contains("every run will abort")
+        String::from_utf8_lossy(&output.stderr).contains("no run can commit this until 1 of")
     };
-    assert_eq!([3, 7].map(warns), [true, false]);
+    assert_eq!([1, 0].map(warns), [true, false]);
 }

@@ -31,26 +31,23 @@ fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
     fleet.play_until(runs, |run| fleet.result(0, run)["count"] == ROVERS);
 }
 
-/// Posts would hear its timetable begin, and so learn that the side has a quorum of rovers.
 #[test]
-fn an_add_waits_on_the_side_that_commits_and_begins_on_both_after_a_heal() {
-    let fleet = broken_between_quorum_and_relays();
-    fleet.write("new.csv", "x_m,y_m\n400,0\n");
-    fleet.change("add fleet new.csv");
+fn an_add_begins_on_the_side_with_the_relays_and_the_other_follows_after_a_heal() {
+    let fleet = broken_between_rovers_and_relays();
+    fleet.write("new.csv", "x_m,y_m\n100,0\n");
+    fleet.run("fleet add fleet new.csv --via fleet/station-20");
     fleet.play(4..=8);
-    assert!((4..=8).all(|run| fleet.result(0, run)["count"] == 10));
-    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [0, 0]);
+    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [0, 1]);
     fleet.run("steer air heal");
     fleet.play_until(9..21, |run| {
         let result = fleet.result(0, run);
-        let have_begun = [0, 20].map(|id| fleet.status(id)["epoch"].take()) == [1, 1];
-        have_begun && result["count"] == 16 && result["relays_down"] == json!([])
+        result["count"] == 16 && result["relays_down"] == json!([])
     });
 }
 
 #[test]
 fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_theft() {
-    let fleet = in_the_field();
+    let mut fleet = in_the_field();
     fleet.change_scenario(|it| it.class.period_s = 1800);
     assert_eq!(fleet.change("apply fleet mesh")["first_run"], 4);
     fleet.play(2..=4);
@@ -59,28 +56,47 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
     for run in 4..=9 {
         let is_played = run % 3 == 0;
         assert_eq!(fleet.tap(run).is_empty(), !is_played, "run {run}");
-        let sum = if is_played { json!(1255) } else { Value::Null };
-        assert_eq!(fleet.result(5, run)["sum"], sum, "run {run}");
+        let report = json!(fleet.client(5).run(run).unwrap());
+        let told = json!([report["status"], report["result"]["sum"]]);
+        let due = if is_played {
+            json!(["committed", 1255])
+        } else {
+            json!(["no-record", null])
+        };
+        assert_eq!(told, due, "run {run}");
     }
+    fleet.restart(5);
+    fleet.await_epoch(5, 1);
+    let export = fleet.run("result fleet/station-0 fleet/station-5 --all --csv");
+    assert_eq!(
+        (export.lines().count(), export.matches("committed").count()),
+        (7, 6),
+        "{export}"
+    );
+    assert!(
+        fleet
+            .run("status fleet/station-0 --metrics")
+            .contains("runs_aborted_total 0")
+    );
     fleet.change("stolen fleet 3");
     fleet.play(10..=18);
     let sums = [12, 15, 18].map(|run| fleet.result(5, run)["sum"].take());
     assert_eq!(sums, [1255, 1255, 1255 - 8]);
 }
 
-/// After run 3. Station 0 is in the east, with a quorum of the 16 rovers. Relay 20 is in the west, with most relays.
-fn broken_between_quorum_and_relays() -> Fleet {
+/// After run 3. Station 0 is in the east, with most of the 16 rovers. Relay 20 is in the west, with a quorum.
+fn broken_between_rovers_and_relays() -> Fleet {
     let mut fleet = Fleet::empty();
     fleet.run("generate canyon --stations 16 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=1);
     let stations = fleet.scenario().stations;
-    let west = Vec::from_iter((0..stations.len()).filter(|&id| stations[id].place.x_m < 310.0));
+    let west = Vec::from_iter((0..stations.len()).filter(|&id| stations[id].place.x_m < 340.0));
     let relays = west.iter().filter(|&&id| id >= 16).count();
     assert!(
-        2 * relays > stations.len() - 16,
-        "most relays are to be cut off"
+        relays >= quiet_mesh_core::quorum_of(stations.len() - 16),
+        "a quorum is to be cut off"
     );
     let west = Vec::from_iter(west.iter().map(usize::to_string));
     fleet.run(&format!("steer air cut {}", west.join(" ")));
@@ -90,26 +106,16 @@ fn broken_between_quorum_and_relays() -> Fleet {
 
 #[test]
 fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
-    let fleet = broken_between_quorum_and_relays();
+    let fleet = broken_between_rovers_and_relays();
     fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
-    fleet.give([20], "rival");
-    fleet.change("stolen fleet 15");
+    fleet.give([0], "rival");
+    fleet.run("fleet stolen fleet 15 --via fleet/station-20");
     fleet.play(4..=7);
     fleet.run("steer air heal");
     fleet.play(8..=20);
     let [west, east] = [20, 0].map(|id| fleet.status(id)["epoch"].take());
     assert_eq!(west, east);
     assert_eq!(fleet.result(0, 20)["count"], 15);
-}
-
-#[test]
-fn a_theft_takes_force_on_the_side_that_commits_though_it_has_few_relays() {
-    let fleet = broken_between_quorum_and_relays();
-    fleet.change("stolen fleet 15");
-    fleet.play(4..=6);
-    assert_eq!(fleet.result(0, 6)["count"], 9);
-    fleet.run("steer air heal");
-    fleet.play_until(7..19, |run| fleet.result(0, run)["count"] == 15);
 }
 
 #[test]

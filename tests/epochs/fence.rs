@@ -28,6 +28,7 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
     fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!(away));
     fleet.play_through(FIRST_RUN - 1);
     fleet.field_hardware(replaced, "next");
+    fleet.tell_in_force(replaced, "next");
     fleet.start_station(replaced);
     let staying = fleet.stations.keys().filter(|&&id| id != 3);
     staying.for_each(|&id| fleet.await_epoch(id, 1));
@@ -140,6 +141,7 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground() {
     fleet.start_channel("virtual");
     for id in before..after {
         fleet.field_hardware(id, "next");
+        fleet.tell_in_force(id, "next");
         fleet.start_station(id);
     }
     (0..after).for_each(|id| fleet.await_epoch(id, 1));
@@ -201,6 +203,7 @@ fn a_retired_rovers_tally_is_corrected_by_a_station_that_takes_its_id() {
     fleet.give([0], "next/announcement");
     fleet.play_through(run - 1);
     fleet.field_hardware(3, "next");
+    fleet.tell_in_force(3, "next");
     fleet.start_station(3);
     fleet.await_epoch(3, 2);
     fleet.play_through(run + 1);

@@ -58,6 +58,7 @@ impl Fleet {
                 self.erase(&format!("fleet/station-{id}"));
             }
             self.rename(folder, &format!("fleet/station-{id}"));
+            self.tell_in_force(id, change["out"].as_str().unwrap());
             self.switch_on(id);
         }
         let retired = self.roster(change["out"].as_str().unwrap()).retired;
@@ -85,6 +86,93 @@ fn a_theft_and_a_replacement_are_in_force_within_three_runs_and_lose_none() {
     let run = fleet.see_through(run + 1, &fleet.change("replace fleet 5"));
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(5, run + 2)["sum"], 255);
+}
+
+#[test]
+fn new_hardware_is_silent_and_takes_no_input_until_it_hears_that_its_change_is_in_force() {
+    let mut fleet = Fleet::huddled();
+    let change = fleet.change("replace fleet 5");
+    let first_run = change["first_run"].as_u64().unwrap();
+    fleet.field_hardware(5, "fleet/epoch-1");
+    fleet.run("steer air cut 0");
+    fleet.start_station(5);
+    fleet.play(1..=first_run + 1);
+    let add = |fleet: &Fleet| {
+        fleet
+            .client(5)
+            .submit(&quiet_mesh_client::Submission::add(1000).key("k"))
+    };
+    assert!(
+        add(&fleet)
+            .unwrap_err()
+            .to_string()
+            .contains("until it hears")
+    );
+    fleet.run("steer air heal");
+    let run = fleet.play_until(first_run + 2..first_run + 12, |_| {
+        fleet.status(5)["silent"] == false
+    });
+    wait_until(|| !fleet.has("fleet/station-5/identity/epoch-1/awaited"));
+    fleet.play_until(run + 1..run + 4, |run| {
+        fleet.result(0, run)["count"] == ROVERS
+    });
+    add(&fleet).unwrap();
+}
+
+#[test]
+fn a_new_relay_is_heard_from_the_run_after_it_has_heard_its_epoch() {
+    let mut fleet = in_the_field();
+    assert_eq!(
+        fleet.change(&format!("replace fleet {ROVERS}"))["first_run"],
+        4
+    );
+    fleet.play(2..=3);
+    fleet.field_hardware(ROVERS, "fleet/epoch-1");
+    fleet.start_station(ROVERS);
+    fleet.play(4..=5);
+    let down = [4, 5].map(|run| fleet.result(0, run)["relays_down"].take());
+    assert_eq!(down, [json!([ROVERS]), json!([])]);
+}
+
+#[test]
+fn a_theft_takes_force_with_every_rover_off_and_those_catch_up() {
+    let mut fleet = in_the_field();
+    fleet.stations.retain(|&id, _| id >= ROVERS);
+    fleet.run(&format!(
+        "fleet stolen fleet 3 --via fleet/station-{ROVERS}"
+    ));
+    fleet.play(2..=4);
+    assert_eq!(fleet.status(ROVERS + 1)["last_commit"]["epoch"], 1);
+    (0..ROVERS).for_each(|id| fleet.start_station(id));
+    fleet.play_until(5..9, |run| fleet.result(0, run)["sum"] == 255 - 8);
+}
+
+#[test]
+fn the_vote_is_forced_on_the_relays_that_are_left_and_the_rest_can_have_it_back() {
+    let mut fleet = in_the_field();
+    fleet.refuses(&format!("fleet force fleet {VIA}"), "a quorum is left");
+    let gone = Vec::from_iter((ROVERS + fleet.stations.len()) / 2..fleet.stations.len());
+    fleet.stations.retain(|id, _| !gone.contains(id));
+    fleet.play_through(2);
+    assert!(fleet.result(0, 2).is_null());
+    let said = fleet.run(&format!("fleet force fleet {VIA} --dry-run"));
+    assert!(
+        said.contains(&format!("stay off: {gone:?}")) && said.contains("undone"),
+        "{said}"
+    );
+    assert!(!fleet.has("fleet/epoch-1"));
+    let first_run = fleet.change("force fleet")["first_run"].as_u64().unwrap();
+    fleet.play(3..=first_run + 1);
+    assert_eq!(fleet.result(0, first_run)["follows"], 1);
+    assert_eq!(fleet.result(0, first_run + 1)["season_sum"], 255);
+    assert_eq!(fleet.change("force fleet")["stage"], "in-force");
+
+    fleet.give(gone.clone(), "fleet/epoch-1 --catch-up");
+    gone.iter().for_each(|&id| fleet.start_station(id));
+    let run = fleet.see_through(first_run + 2, &fleet.change("voters fleet --all"));
+    fleet.play(run + 1..=run + 2);
+    assert_eq!(fleet.status(0)["last_commit"]["voters"]["epoch"], 2);
+    assert_eq!(fleet.result(0, run + 2)["sum"], 255);
 }
 
 #[test]
@@ -204,7 +292,7 @@ fn a_theft_takes_force_once_the_only_station_that_has_it_is_back() {
     for via in [5, ROVERS] {
         let (fleet, mut command) = after_a_theft_that_reached_only(via);
         fleet.run("steer air heal");
-        // One run spreads it, and in the next the relays say that they hold it.
+        // One run spreads it, and the next commits it.
         fleet.play(5..=8);
         (5..=6).for_each(|run| assert_eq!(fleet.result(0, run)["count"], ROVERS));
         for run in [7, 8] {
@@ -221,7 +309,7 @@ fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_
     let (fleet, mut command) = after_a_theft_that_reached_only(5);
     fleet.play(5..=10);
     assert_eq!(command.0.wait().unwrap().code(), Some(2));
-    let is_alone = |id| fleet.status(id)["alarms"].to_string().contains("only one");
+    let is_alone = |id| fleet.alarms(id).contains("no run has committed it");
     assert_eq!([5, 0].map(is_alone), [true, false]);
     fleet.run(&format!("steer air cut 5 {ROVERS}"));
     fleet.play_through(11);
@@ -256,22 +344,25 @@ fn the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
 #[test]
 fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so() {
     let fleet = in_the_field();
-    let warns = |change| {
+    let warns = |change: String| {
         let output = crate::common::run(fleet.dir(), &format!("fleet {change} {VIA}"));
         assert!(output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("will abort until 1 of")
+        String::from_utf8_lossy(&output.stderr).contains("commit this until 1 of")
     };
-    fleet.run("steer air cut 5 6 7");
+    let (last, quorum) = (fleet.stations.len() - 1, fleet.status(0)["quorum"].take());
+    let cut = (ROVERS + quorum.as_u64().unwrap() as usize..=last).map(|it| it.to_string());
+    fleet.run(&format!("steer air cut {}", Vec::from_iter(cut).join(" ")));
     fleet.play_through(2);
-    assert_eq!(fleet.result(0, 2)["count"], 5);
+    assert!(!fleet.result(0, 2).is_null());
     fleet.refuses(
-        &format!("fleet replace fleet 4 {VIA}"),
-        "will abort until 1 of",
+        &format!("fleet replace fleet {ROVERS} {VIA}"),
+        "commit this until 1 of",
     );
-    assert_eq!(
-        ["replace fleet 7 --dry-run", "stolen fleet 4"].map(warns),
-        [false, true]
-    );
+    let changes = [
+        format!("replace fleet {last} --dry-run"),
+        format!("stolen fleet {ROVERS}"),
+    ];
+    assert_eq!(changes.map(warns), [false, true]);
 }
 
 #[test]

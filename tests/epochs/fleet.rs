@@ -244,6 +244,11 @@ impl Fleet {
         self.rename(&format!("{epoch}/station-{id}"), &place);
     }
 
+    /// Lets new hardware take part with no wait to hear the `epoch` of its folder.
+    pub fn tell_in_force(&self, id: usize, epoch: &str) {
+        self.give([id], &format!("{epoch}/announcement --catch-up"));
+    }
+
     /// Signs the next epoch, and gives it to station 0 alone.
     pub fn announce(&self, first_run: u64, options: &str) {
         let line = "provision mesh --out next --after fleet --over-the-air --first-run";

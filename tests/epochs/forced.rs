@@ -214,7 +214,7 @@ fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() 
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=0);
-    assert_eq!(force_on_a_stopped_relay(&mut fleet, 80, 2, 76), [1]);
+    assert_eq!(force_on_a_stopped_relay(&mut fleet, 80, 2, 76), [0]);
 }
 
 /// Returns the epochs that the other stations end in.
@@ -243,23 +243,17 @@ fn force_on_a_stopped_relay(
 }
 
 #[test]
-fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
+fn with_no_fence_a_forced_epoch_stays_at_its_station_and_one_that_is_too_soon_begins_late() {
     let mut fleet = Fleet::provision("one-speaker");
     fleet.count_each();
     fleet.make("soon", "fleet", 2, AIR);
-    fleet.refuses("rekey fleet/station-0 --from soon", "too soon");
     fleet.give([0], "soon --catch-up");
     fleet.play(1..=3);
     assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 0));
     assert_eq!(fleet.result(4, 3)["count"], ROVERS - 1);
-
-    fleet.erase("soon");
-    fleet.make("later", "fleet", 14, AIR);
-    fleet.stations.remove(&7);
-    fleet.give([7], "later --catch-up");
-    fleet.start_station(7);
-    fleet.play(4..=14);
-    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == fleet.roster("later").epoch));
+    fleet.give([7], "soon");
+    fleet.play_until(4..14, |run| fleet.result(4, run)["count"] == ROVERS);
+    assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }
 
 #[test]
@@ -279,18 +273,17 @@ fn a_fleet_that_was_caught_up_passes_its_epoch_on_to_those_whom_its_quorum_needs
 
 #[test]
 fn an_abort_tells_how_many_rovers_an_earlier_roster_needs() {
-    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
-        fleet.count_each();
-        // Its five rovers have a quorum of four, and the fleet's eight one of five.
-        fleet.make("next", "fleet", 1, "--retire 5 6 7");
-        fleet.stations.retain(|id, _| !(4..ROVERS).contains(id));
-        fleet.give(fleet.stations.keys().copied(), "next");
-        fleet.await_all_in(1);
-        fleet.play(1..=2);
-        let report = crate::common::json(fleet.dir(), "result fleet/station-0 --run 2 --wait");
-        let told = ["rovers_heard", "rovers_needed"].map(|it| &report["abort"][it]);
-        assert_eq!(told, [4, 5]);
-    }
+    let mut fleet = Fleet::provision("one-speaker");
+    fleet.count_each();
+    // Its five rovers have a quorum of four, and the fleet's eight one of five.
+    fleet.make("next", "fleet", 1, "--retire 5 6 7");
+    fleet.stations.retain(|id, _| !(4..ROVERS).contains(id));
+    fleet.give(fleet.stations.keys().copied(), "next");
+    fleet.await_all_in(1);
+    fleet.play(1..=2);
+    let report = crate::common::json(fleet.dir(), "result fleet/station-0 --run 2 --wait");
+    let told = ["rovers_heard", "rovers_needed"].map(|it| &report["abort"][it]);
+    assert_eq!(told, [4, 5]);
 }
 
 #[test]
@@ -309,11 +302,11 @@ fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
 }
 
 #[test]
-fn on_apertures_two_runs_are_enough_for_a_forced_epoch() {
+fn on_apertures_two_runs_are_enough_for_an_epoch() {
     let mut fleet = Fleet::provision("apertures");
     fleet.count_each();
     fleet.make("soon", "fleet", 3, AIR);
-    fleet.give([0], "soon --catch-up");
+    fleet.give([0], "soon");
     fleet.play(1..=3);
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }
@@ -338,6 +331,7 @@ fn give_an_id_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u
     fleet.play(2..=5);
     fleet.rename("fleet/station-3", "original");
     fleet.rename("wrong/station-3", "fleet/station-3");
+    fleet.tell_in_force(3, "wrong");
     fleet.start_station(3);
     fleet.play(6..=last.min(8));
     meanwhile(&fleet);

@@ -34,6 +34,17 @@ impl Fleet {
         self.change("move fleet --ground new.csv")
     }
 
+    /// Repeats a move in `run`, and once more if that only passes the vote on. Returns the next run too.
+    fn free_relays(&self, mut run: u64, rows: &str) -> (Value, u64) {
+        let mut repeat = self.move_to(rows);
+        if repeat["crew"].to_string().contains("passes the vote") {
+            run = self.count_all_through(run, &repeat);
+            repeat = self.move_to(rows);
+        }
+        assert_ne!(repeat["changes"]["retired"], json!([]));
+        (repeat, run)
+    }
+
     /// Returns the crew's steps, once `built.csv` is in force.
     fn take_survey(&self) -> String {
         let change = self.change("move fleet --built built.csv");
@@ -47,6 +58,7 @@ impl Fleet {
         for folder in change["folders"].as_array().unwrap() {
             let id = folder.as_str().unwrap().rsplit('-').next().unwrap();
             self.field_hardware(id.parse().unwrap(), change["out"].as_str().unwrap());
+            self.tell_in_force(id.parse().unwrap(), change["out"].as_str().unwrap());
             self.start_station(id.parse().unwrap());
         }
     }
@@ -94,8 +106,7 @@ fn relays_after_a_whole_move(mut fleet: Fleet) -> Vec<quiet_mesh_scenario::Stati
     fleet.put_relays_up(&change);
     (0..ROVERS).for_each(|id| _ = fleet.run(&format!("steer air move {id} {} 0", 2_000 + 80 * id)));
     let run = fleet.count_all_through(run, &change);
-    let repeat = fleet.move_to("2000,0\n2600,0");
-    assert_ne!(repeat["changes"]["retired"], json!([]));
+    let (repeat, run) = fleet.free_relays(run, "2000,0\n2600,0");
     let run = fleet.count_all_through(run, &repeat);
     assert_eq!(fleet.result(0, run - 1)["relays_down"], json!([]));
 
@@ -125,8 +136,8 @@ fn a_floor_that_shrinks_keeps_its_fence_until_the_move_is_repeated() {
     let fleet = on_a_floor(3_000.0, &[]);
     let [first, retry] = [(); 2].map(|()| fleet.move_to("0,0\n600,0"));
     assert_eq!(retry["epoch"], first["epoch"], "that has not begun");
-    fleet.count_all_through(1, &first);
-    let repeat = fleet.move_to("0,0\n600,0");
+    let run = fleet.count_all_through(1, &first);
+    let (repeat, _) = fleet.free_relays(run, "0,0\n600,0");
     assert_eq!(fleet.scenario_of(&first).fence(), fleet.scenario().fence());
     assert_ne!(repeat["changes"]["retired"], json!([]));
 }
@@ -206,7 +217,7 @@ fn surveys_add_up_and_the_crew_is_asked_for_each_relay_that_none_has_listed() {
 }
 
 #[test]
-fn a_repeat_that_would_strand_a_quorum_s_parked_rovers_is_refused() {
+fn a_repeat_names_the_parked_rovers_that_it_strands() {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| {
         it.stations.truncate(ROVERS);
@@ -219,10 +230,13 @@ fn a_repeat_that_would_strand_a_quorum_s_parked_rovers_is_refused() {
     let change = fleet.move_to("3000,0\n3600,0");
     let run = fleet.count_all_through(1, &change);
     fleet.put_relays_up(&change);
-    fleet.count_all_through(run, &change);
-    fleet.refuses(
-        "fleet move fleet --ground new.csv --via fleet/station-0",
-        "parked",
+    let run = fleet.count_all_through(run, &change);
+    let (repeat, _) = fleet.free_relays(run, "3000,0\n3600,0");
+    assert!(
+        repeat["crew"]
+            .to_string()
+            .contains("[4, 5, 6, 7] are parked"),
+        "{repeat}"
     );
 }
 

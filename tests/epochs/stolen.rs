@@ -41,15 +41,16 @@ impl Fleet {
 }
 
 #[test]
-fn a_theft_waits_for_the_change_under_way_and_keeps_it() {
+fn a_theft_waits_for_a_change_that_the_next_run_commits_and_takes_three_runs_in_all() {
     let mut fleet = in_the_field();
     let replacement = fleet.change("replace fleet 5");
+    fleet.play_through(2);
     let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
     wait_until(|| fleet.dir.read("log").contains("Waiting"));
     assert!(!fleet.has("fleet/epoch-2"));
     fs::remove_file(fleet.dir().join("fleet/station-0/api.sock")).unwrap();
     wait_until(|| fleet.client(0).status().is_ok());
-    fleet.play(2..=3);
+    fleet.play_through(3);
     assert!(theft.0.wait().unwrap().success());
     fleet.see_through(4, &replacement);
     fleet.play(5..=7);
@@ -104,7 +105,7 @@ fn commands_that_overlap_keep_each_other_s_changes() {
     let fleet = in_the_field();
     let run = thread::scope(|scope| {
         let change = |line| fleet.change(line);
-        let lines = ["stolen fleet 3", "retire fleet 4", "stolen fleet 5"];
+        let lines = ["stolen fleet 3", "retire fleet 4 --wait", "stolen fleet 5"];
         let commands = lines.map(|it| scope.spawn(move || change(it)));
         fleet.play_until(2..40, |_| {
             let have_ended = || commands.iter().all(|it| it.is_finished());
@@ -138,9 +139,9 @@ fn a_theft_goes_ahead_of_a_distant_change_and_says_that_this_is_dropped() {
 }
 
 #[test]
-fn a_theft_goes_ahead_of_a_retirement_that_is_due_a_run_later() {
+fn a_theft_goes_ahead_of_a_retirement_that_is_due_with_the_same_run() {
     let mut fleet = in_the_field();
-    fleet.announce(5, "--retire 5");
+    fleet.announce(4, "--retire 5");
     let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
     fleet.play_through(run + 1);
     assert_eq!(fleet.result(5, run + 1)["sum"], 255 - 8);
@@ -150,6 +151,7 @@ fn a_theft_goes_ahead_of_a_retirement_that_is_due_a_run_later() {
 fn a_theft_that_waits_signs_before_the_other_commands_that_wait() {
     let fleet = in_the_field();
     fleet.change("rename fleet 1 Ada");
+    fleet.play_through(2);
     let waiting = |line: &str, log: &str| {
         let command = Process::start(fleet.dir(), &format!("fleet {line} {VIA}"), log);
         wait_until(|| fleet.dir.read(log).contains("Waiting"));
@@ -160,7 +162,7 @@ fn a_theft_that_waits_signs_before_the_other_commands_that_wait() {
     // The season gets a start that it would be sure to use.
     let signal = |it| kill_process(Pid::from_child(&theft.0), it).unwrap();
     signal(Signal::STOP);
-    fleet.play(2..=3);
+    fleet.play_through(3);
     fleet.await_epoch(0, 1);
     thread::sleep(Duration::from_secs(1));
     signal(Signal::CONT);
@@ -195,16 +197,6 @@ fn a_theft_that_loses_beyond_a_break_is_signed_again() {
         fleet.dir.read("log")
     );
     assert_eq!(fleet.result(0, run)["sum"], 255 - 8 - 16);
-}
-
-#[test]
-#[should_panic(expected = "the theft is slow")]
-fn known_issue_a_theft_takes_three_runs_though_another_change_came_a_run_before() {
-    let fleet = in_the_field();
-    fleet.change("replace fleet 5");
-    fleet.play_through(2);
-    let (theft, _) = fleet.change_while_playing(3, "stolen fleet 3");
-    assert!(theft["first_run"] == 5, "the theft is slow");
 }
 
 #[test]

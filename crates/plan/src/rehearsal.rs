@@ -38,7 +38,14 @@ pub fn counted_share(scenario: &Scenario, absent: &[StationId]) -> Result<f64> {
         return Ok(1.0);
     }
     trial.class.fit(&Census);
-    let mut sim = Sim::new(&setup(&trial, Arc::new(Census), 0)?);
+    // Relays in their crates have no vote yet, so they count against no quorum.
+    let mut setup = setup(&trial, Arc::new(Census), 0)?;
+    let link = setup.fleet.link().clone();
+    let up = Vec::from_iter(link.voters().filter(|id| !absent.contains(id)));
+    if !link.fixed.is_empty() && !up.is_empty() {
+        setup.fleet = setup.fleet.in_epoch(link.fenced(up.into_iter()));
+    }
+    let mut sim = Sim::new(&setup);
     absent.iter().for_each(|&id| sim.cut_power(id));
     for _ in 0..RUNS {
         let run = sim.play_run(&mut ());

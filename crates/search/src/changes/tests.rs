@@ -1,6 +1,8 @@
-//! A change, a break and a heal on a long fence, as its stations and its posts see them.
+//! Histories that a storm seldom draws, and what posts hear of a change, a break and a heal.
 
-use quiet_mesh_core::{Run, StationId};
+use quiet_mesh_core::chain::{Header, Named};
+use quiet_mesh_core::change::Refusal;
+use quiet_mesh_core::{PhaseKind, Run, StationId};
 
 use super::operator::Change;
 use super::world::World;
@@ -84,4 +86,101 @@ fn no_rover_bears_on_what_a_fence_sends_through_a_change_a_break_and_a_heal() {
 fn a_long_fence_meets_as_soon_as_a_short_one() {
     let [short, long] = [4_000.0, 30_000.0].map(|it| break_and_heal(it, &[], false).1);
     assert!(short > 0 && long <= short + 1, "{short} and {long} runs");
+}
+
+/// A fence that has played one run, with its relays from the west, and the quorum of them.
+fn short_fence() -> (World, Vec<StationId>, usize) {
+    let setup = meshes::fenced(2, 0, 1_000.0, 1);
+    let mut world = World::new(&setup, false);
+    world.play_period(|_| {});
+    let x_m = |id: StationId| setup.mesh.stations[usize::from(id)].x_m;
+    let mut relays = Vec::from_iter(setup.fleet.link().voters());
+    relays.sort_by(|&a, &b| x_m(a).total_cmp(&x_m(b)));
+    (world, relays, setup.fleet.quorum())
+}
+
+fn last_commit(world: &World, id: StationId) -> Header {
+    world.stations[usize::from(id)]
+        .host
+        .node
+        .last_commit()
+        .unwrap()
+}
+
+#[test]
+fn a_command_is_named_and_committed_only_by_a_quorum_that_it_keeps() {
+    for is_lost_in_mid_run in [false, true] {
+        let (mut world, relays, quorum) = short_fence();
+        let (via, stolen) = (relays[0], relays[1]);
+        // The stolen relay makes up the quorum: from the start, or once the command has been named.
+        let (kill, mut blocks) = (
+            |it: &mut World, id: &StationId| it.stations[usize::from(*id)].host.crash(),
+            0,
+        );
+        relays[quorum + usize::from(is_lost_in_mid_run)..]
+            .iter()
+            .for_each(|id| kill(&mut world, id));
+        hand_over(&mut world, via, Change::Theft(stolen), 0, true);
+        world.play_period(|_| {});
+        let timing = world.stations[0].epoch().fleet.timing().clone();
+        world.play_period(|world| {
+            if timing.block(blocks).kind == PhaseKind::Spread {
+                kill(world, &relays[quorum]);
+            }
+            blocks += 1;
+        });
+        (0..2).for_each(|_| world.play_period(|_| {}));
+        let last = last_commit(&world, via);
+        assert_eq!((last.epoch, last.command), (0, None));
+        assert!(is_lost_in_mid_run || last.run == 4, "no run waits for it");
+        assert_eq!(world.faults, [""; 0]);
+    }
+}
+
+#[test]
+fn a_change_that_only_one_relay_knows_to_be_committed_outlasts_a_theft_that_comes_next() {
+    let (mut world, relays, _) = short_fence();
+    let (&witness, others) = relays.split_last().unwrap();
+    let first = hand_over(&mut world, relays[0], Change::Nothing, 0, true).unwrap();
+    world.play_period(|_| {});
+    // The others vote, and lose their power before they have noted the commit.
+    let mut disks = Vec::new();
+    world.play_period(|world| {
+        let station = |id: &StationId| &world.stations[usize::from(*id)];
+        if disks.is_empty() && relays.iter().all(|id| station(id).host.node.status().voted) {
+            disks.extend(
+                others
+                    .iter()
+                    .map(station)
+                    .map(|it| (it.host.clone(), it.identity.clone())),
+            );
+        }
+    });
+    assert_eq!(
+        world.stations[usize::from(witness)].epoch().serial,
+        first.serial
+    );
+    world.medium.set_cuts(&[vec![witness]]);
+    for (host, identity) in disks {
+        let station = &mut world.stations[usize::from(host.id)];
+        (station.host, station.identity) = (host, identity);
+        station.restart();
+    }
+    let theft = world
+        .operator
+        .sign(&world.operator.epochs[&0].clone(), (2, 3), Change::Theft(0));
+    for &id in others {
+        let answer = world.stations[usize::from(id)].hand(&theft, &world.operator);
+        assert!(matches!(answer, Ok(Err(Refusal::Outranked(1)))));
+    }
+    world.play_period(|_| {});
+    let named = last_commit(&world, others[0]).command;
+    assert_eq!(
+        named,
+        Some(Named {
+            serial: first.serial,
+            since: 2
+        })
+    );
+    assert_eq!(world.faults, [""; 0]);
 }

@@ -33,8 +33,8 @@ impl Disk {
             return Ok(());
         };
         let cannot_install = "cannot install the announcement that was heard";
-        let read = current.read_announcement(&bytes);
-        let read = read.or_else(|error| pending.ok_or(error)?.read_announcement(&bytes));
+        // An epoch by hand replaces the operator key at once, since that may be stolen.
+        let read = pending.unwrap_or(current).read_announcement(&bytes);
         let (roster, _) = read.context(cannot_install)?;
         let new = roster.as_successor();
         let weighed = shared.update(|state| {

@@ -133,7 +133,7 @@ pub fn catch_up(
     catalog: &Catalog,
 ) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let (in_force, new) = (&epochs.in_force, epochs.read_announcement(bytes)?.0);
+    let (in_force, new) = (&epochs.in_force, epochs.last().read_announcement(bytes)?.0);
     ensure!(
         epochs.admit(&new, Source::Visit, None).is_err() || run_with_fleet < Some(new.first_run),
         "the other stations do not have this epoch in force: this one has just played a run with them in epoch {}. Give it without --catch-up",
@@ -186,7 +186,7 @@ pub(crate) fn install_announcement(
 ) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let last = epochs.last();
-    let (mut roster, enclosure) = epochs.read_announcement(bytes)?;
+    let (mut roster, enclosure) = last.read_announcement(bytes)?;
     let installed = Installed::of(&roster);
     if epochs.in_force.card.key_id == enclosure.key_id {
         if arrival.source == Source::Visit {
@@ -292,11 +292,6 @@ impl Installed {
 }
 
 impl Epochs<'_> {
-    /// An epoch by hand that waits has another operator key than the one in force.
-    fn read_announcement(&self, bytes: &[u8]) -> Result<(Roster, Enclosure)> {
-        (self.last().read_announcement(bytes)).or_else(|_| self.in_force.read_announcement(bytes))
-    }
-
     pub(super) fn holds(&self, key_id: &str) -> bool {
         self.all().any(|it| it.card.key_id == key_id)
     }
