@@ -1,6 +1,6 @@
 //! Histories that a storm seldom draws, and what posts hear of a change, a break and a heal.
 
-use quiet_mesh_core::chain::{Header, Named};
+use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::change::Refusal;
 use quiet_mesh_core::{PhaseKind, Run, StationId};
 
@@ -175,12 +175,6 @@ fn a_change_that_only_one_relay_knows_to_be_committed_outlasts_a_theft_that_come
     }
     world.play_period(|_| {});
     let named = last_commit(&world, others[0]).command;
-    assert_eq!(
-        named,
-        Some(Named {
-            serial: first.serial,
-            since: 2
-        })
-    );
+    assert_eq!(named.map(|it| (it.serial, it.since)), Some((first.serial, 2)));
     assert_eq!(world.faults, [""; 0]);
 }
