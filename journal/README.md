@@ -40,11 +40,12 @@ Older entries use older words, which the first of these lists.
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [Where the time goes](where-the-time-goes.md) | The main job's time, phase by phase, beside its limit and the air's floor | Stands |
 | [Timetables that take turns](timetables-that-take-turns.md) | One conductor plays each side of a break in its own part of the period | Stands, but not on shards |
-| [Changes in the core](changes-in-the-core.md) | One pending epoch, which begins where runs commit or the fence is whole, and a search that plays changes over the air | Stands, until a commit confirms |
+| [Changes in the core](changes-in-the-core.md) | One pending epoch, which begins where runs commit or the fence is whole, and a search that plays changes over the air | Its confirming gave way to [a commit](a-change-is-a-commit.md) |
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
+| [A change is a commit](a-change-is-a-commit.md) | A proposal names a command, and nothing that goes over the air begins by the clock | Stands |
 | [Relays that vote](relays-that-vote.md) | A model check of the design finds five changes to it. It has an order in which to build | Not built |
 | [Judging a fence that votes](judging-a-fence-that-votes.md) | Whom a fence owes a run, why nine seasons missed commits, and what each kind of voter commits | Stands |
 | [A table that relays keep](a-table-that-relays-keep.md) | A proposal carries the state and each step since, rows keep their epoch's key, and receipts wait out a night | Stands |

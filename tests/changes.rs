@@ -221,7 +221,9 @@ fn a_rover_that_missed_an_epoch_by_hand_aborts_at_each_deadline() {
 fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
     let mut field = Field::start();
     let first = field.change("move fleet --ground", "x_m,y_m\n0,2000\n500,2000\n");
-    field.play_through(first - 1);
+    // The new relays hear of their epoch one hop a run, and those furthest out are two away.
+    (first - 1..=first).for_each(|run| field.play_through(run));
+    let first = first + 1;
     for (run, restart) in (first..).zip([None, Some("mesh"), Some("fleet/epoch-1/scenario")]) {
         restart.inspect(|it| field.start_channel(it));
         for id in (0..ROVERS).filter(|_| run < first + 2) {

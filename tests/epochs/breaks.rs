@@ -33,14 +33,14 @@ fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
 
 #[test]
 fn an_add_begins_on_the_side_with_the_relays_and_the_other_follows_after_a_heal() {
-    let fleet = broken_between_rovers_and_relays();
+    let (fleet, west, east) = broken();
     fleet.write("new.csv", "x_m,y_m\n100,0\n");
-    fleet.run("fleet add fleet new.csv --via fleet/station-20");
+    fleet.run(&format!("fleet add fleet new.csv --via fleet/station-{west}"));
     fleet.play(4..=8);
-    assert_eq!([0, 20].map(|id| fleet.status(id)["epoch"].take()), [0, 1]);
+    assert_eq!([east, west].map(|id| fleet.status(id)["epoch"].take()), [0, 1]);
     fleet.run("steer air heal");
     fleet.play_until(9..21, |run| {
-        let result = fleet.result(0, run);
+        let result = fleet.result(east, run);
         result["count"] == 16 && result["relays_down"] == json!([])
     });
 }
@@ -76,7 +76,7 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
     assert!(
         fleet
             .run("status fleet/station-0 --metrics")
-            .contains("runs_aborted_total 0")
+            .contains("runs_aborted_total{station=\"0\"} 0")
     );
     fleet.change("stolen fleet 3");
     fleet.play(10..=18);
@@ -84,38 +84,36 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
     assert_eq!(sums, [1255, 1255, 1255 - 8]);
 }
 
-/// After run 3. Station 0 is in the east, with most of the 16 rovers. Relay 20 is in the west, with a quorum.
-fn broken_between_rovers_and_relays() -> Fleet {
+/// After run 3. Returns a relay of the west, which has a quorum, and a rover of the east.
+fn broken() -> (Fleet, usize, usize) {
     let mut fleet = Fleet::empty();
-    fleet.run("generate canyon --stations 16 --faults 0 --out mesh");
+    fleet.run("generate canyon --stations 16 --length 1200 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=1);
     let stations = fleet.scenario().stations;
-    let west = Vec::from_iter((0..stations.len()).filter(|&id| stations[id].place.x_m < 340.0));
-    let relays = west.iter().filter(|&&id| id >= 16).count();
-    assert!(
-        relays >= quiet_mesh_core::quorum_of(stations.len() - 16),
-        "a quorum is to be cut off"
-    );
-    let west = Vec::from_iter(west.iter().map(usize::to_string));
-    fleet.run(&format!("steer air cut {}", west.join(" ")));
+    let mut row = Vec::from_iter(0..stations.len());
+    row.sort_by(|&a, &b| stations[a].place.x_m.total_cmp(&stations[b].place.x_m));
+    let quorum = quiet_mesh_core::quorum_of(stations.len() - 16);
+    let relay = *row.iter().filter(|&&id| id >= 16).nth(quorum).unwrap();
+    let west = row.iter().take_while(|&&id| id != relay).chain([&relay]);
+    fleet.run(&format!("steer air cut {}", Vec::from_iter(west.map(usize::to_string)).join(" ")));
     fleet.play(2..=3);
-    fleet
+    let rover = *row.iter().rfind(|&&id| id < 16).unwrap();
+    assert!(fleet.result(rover, 3).is_null());
+    (fleet, relay, rover)
 }
 
 #[test]
 fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
-    let fleet = broken_between_rovers_and_relays();
+    let (fleet, west, east) = broken();
     fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
-    fleet.give([0], "rival");
-    fleet.run("fleet stolen fleet 15 --via fleet/station-20");
+    fleet.give([east], "rival");
+    fleet.run(&format!("fleet stolen fleet {} --via fleet/station-{west}", east ^ 1));
     fleet.play(4..=7);
+    assert_eq!([east, west].map(|id| fleet.status(id)["epoch"].take()), [0, 2]);
     fleet.run("steer air heal");
-    fleet.play(8..=20);
-    let [west, east] = [20, 0].map(|id| fleet.status(id)["epoch"].take());
-    assert_eq!(west, east);
-    assert_eq!(fleet.result(0, 20)["count"], 15);
+    fleet.play_until(8..20, |run| fleet.result(east, run)["count"] == 15);
 }
 
 #[test]
