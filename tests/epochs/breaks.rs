@@ -35,9 +35,14 @@ fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
 fn an_add_begins_on_the_side_with_the_relays_and_the_other_follows_after_a_heal() {
     let (fleet, west, east) = broken();
     fleet.write("new.csv", "x_m,y_m\n100,0\n");
-    fleet.run(&format!("fleet add fleet new.csv --via fleet/station-{west}"));
+    fleet.run(&format!(
+        "fleet add fleet new.csv --via fleet/station-{west}"
+    ));
     fleet.play(4..=8);
-    assert_eq!([east, west].map(|id| fleet.status(id)["epoch"].take()), [0, 1]);
+    assert_eq!(
+        [east, west].map(|id| fleet.status(id)["epoch"].take()),
+        [0, 1]
+    );
     fleet.run("steer air heal");
     fleet.play_until(9..21, |run| {
         let result = fleet.result(east, run);
@@ -97,7 +102,10 @@ fn broken() -> (Fleet, usize, usize) {
     let quorum = quiet_mesh_core::quorum_of(stations.len() - 16);
     let relay = *row.iter().filter(|&&id| id >= 16).nth(quorum).unwrap();
     let west = row.iter().take_while(|&&id| id != relay).chain([&relay]);
-    fleet.run(&format!("steer air cut {}", Vec::from_iter(west.map(usize::to_string)).join(" ")));
+    fleet.run(&format!(
+        "steer air cut {}",
+        Vec::from_iter(west.map(usize::to_string)).join(" ")
+    ));
     fleet.play(2..=3);
     let rover = *row.iter().rfind(|&&id| id < 16).unwrap();
     assert!(fleet.result(rover, 3).is_null());
@@ -109,9 +117,15 @@ fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
     let (fleet, west, east) = broken();
     fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
     fleet.give([east], "rival");
-    fleet.run(&format!("fleet stolen fleet {} --via fleet/station-{west}", east ^ 1));
+    fleet.run(&format!(
+        "fleet stolen fleet {} --via fleet/station-{west}",
+        east ^ 1
+    ));
     fleet.play(4..=7);
-    assert_eq!([east, west].map(|id| fleet.status(id)["epoch"].take()), [0, 2]);
+    assert_eq!(
+        [east, west].map(|id| fleet.status(id)["epoch"].take()),
+        [0, 2]
+    );
     fleet.run("steer air heal");
     fleet.play_until(8..20, |run| fleet.result(east, run)["count"] == 15);
 }

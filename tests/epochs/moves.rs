@@ -76,7 +76,8 @@ impl Fleet {
         let next = change["first_run"].as_u64().unwrap().max(from) + 2;
         for run in from..next {
             self.play_through(run);
-            assert_eq!(self.result(0, run)["sum"], 255, "run {run}");
+            let (sum, report) = (self.result(0, run)["sum"].take(), self.client(0).run(run));
+            assert_eq!(sum, 255, "{report:?}");
         }
         next
     }

@@ -35,10 +35,10 @@ fn known_issue_the_first_theft_after_an_upgrade_from_0_9_0_takes_three_runs() {
 #[test]
 #[should_panic(expected = "every run aborts")]
 fn known_issue_a_recovery_waits_for_no_added_rover_that_is_still_off() {
-    let mut fleet = in_the_field();
-    fleet.write("new.csv", "x_m,y_m\n300,5\n");
-    fleet.change("add fleet new.csv");
-    fleet.play(2..=4);
+    let mut fleet = Fleet::huddled();
+    fleet.write("new.csv", "x_m,y_m\n30,5\n");
+    assert!(fleet.change("add fleet new.csv")["first_run"].as_u64() <= Some(4));
+    fleet.play(1..=4);
     (4..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
     fleet.play_through(5);
     for id in 4..ROVERS {

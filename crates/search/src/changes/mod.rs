@@ -144,6 +144,7 @@ fn play_until_one_epoch(world: &mut World, mut shelved: Option<Station>) -> Opti
                 let spare = shelved.take_if(|it| it.host.id == id && since == 0);
                 let station = &mut world.stations[usize::from(id)];
                 *station = spare.unwrap_or_else(|| Station::new(id, maker, &world.operator));
+                (station.writes_left, station.clock_error) = (None, 0);
                 station.restart();
             }
         }
@@ -154,6 +155,7 @@ fn play_until_one_epoch(world: &mut World, mut shelved: Option<Station>) -> Opti
                     it.epoch().serial == latest.serial
                         && it.changes.pending().is_none()
                         && !it.changes.awaits_epoch()
+                        && it.host.node.last_commit().is_some()
                 }
                 false => it.changes.is_shut_out(world.run),
             }

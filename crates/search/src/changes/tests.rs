@@ -173,8 +173,12 @@ fn a_change_that_only_one_relay_knows_to_be_committed_outlasts_a_theft_that_come
         let answer = world.stations[usize::from(id)].hand(&theft, &world.operator);
         assert!(matches!(answer, Ok(Err(Refusal::Outranked(1)))));
     }
-    world.play_period(|_| {});
+    // None enters in the run of its start.
+    (0..2).for_each(|_| world.play_period(|_| {}));
     let named = last_commit(&world, others[0]).command;
-    assert_eq!(named.map(|it| (it.serial, it.since)), Some((first.serial, 2)));
+    assert_eq!(
+        named.map(|it| (it.serial, it.since)),
+        Some((first.serial, 2))
+    );
     assert_eq!(world.faults, [""; 0]);
 }

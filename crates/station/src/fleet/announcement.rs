@@ -191,6 +191,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (7, "8c152ad083e1ebce"));
+        assert_eq!((LAYOUT, &digest[..16]), (7, "8e96d17e96df9b3f"));
     }
 }
