@@ -81,7 +81,9 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `see_through`, `put_relays_up` and three tests in `epochs/fence.rs`; `give_an_id_back`; `relays_stand_where_a_move_puts_them_…` | New hardware that starts after the commit is told so with `rekey --catch-up`, or has one run to hear it | They assert the same of its first run. `a_new_relay_is_heard_from_…` and `new_hardware_is_silent_…` pin the wait |
 | `an_add_waits_on_the_side_that_commits_…`, `a_theft_takes_force_on_the_side_that_commits_though_…`, `a_theft_on_one_side_…`, the unit tests of `contact.rs` | The side with the relays commits now, and takes any change. The second is gone, since no side commits with few relays | Each side's epoch is asserted during the break, and the heal has 12 runs. `no_rover_bears_on_what_a_fence_sends_…` compares twins, with a control |
 | `a_change_warns_if_…`, `a_replacement_that_leaves_no_quorum_…`, `an_abort_tells_how_many_rovers_…`, `a_repeat_that_would_strand_…` | On a fence the quorum that is lost is one of relays. Parked rovers that a move strands are named, and not refused | The same warning and refusal, at a margin of one |
-| Three tests of `rekey --catch-up` in `epochs/forced.rs` | An epoch that only the operator vouches for never spreads, and one that is too soon begins late | They assert that no other station follows it, and that all do once it is offered |
+| `with_no_fence_a_forced_epoch_is_passed_on_only_if_…` | An epoch that is too soon is no longer refused or kept back. It is a command, and begins late | Every run counts all but that station, and all end in one epoch |
+| `stations_whose_disks_are_full_…`, `a_relay_that_is_paused_as_an_epoch_begins_…` | Four relays have full disks, and not all, since those cannot vote. The relay is paused after the decision, and not before | The same assertions. **Looser:** a relay that is paused before the decision now plays one run on old keys |
+| `known_issue_a_recovery_waits_for_no_added_rover_…` | It has no fence, since on one it now passes | The same assertion |
 | `a_theft_waits_for_the_change_…`, `a_theft_that_waits_signs_…`, `commands_that_overlap_…`, and the known issue of a theft's three runs | A theft goes ahead of a change that is due with the same run, so the other is a run older here, or has `--wait` | The first asserts that three runs commit from the command until it is in force |
 | `a_resting_fleet_is_silent_…` | A rest's numbers have no record | It also asserts the export and the counter |
 | The judge of `search --changes`, and its known issue with no fence | Every epoch needs a decided run and a quorum of holders. The known issue is a plain sweep | Four fifths of the fence no longer pass, and operators now use stations that are cut off too |

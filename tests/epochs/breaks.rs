@@ -1,6 +1,6 @@
 //! Changes that meet a break of the fence, a night or a rest.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};

@@ -214,7 +214,7 @@ fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() 
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=0);
-    assert_eq!(force_on_a_stopped_relay(&mut fleet, 80, 2, 76), [0]);
+    assert_eq!(force_on_a_stopped_relay(&mut fleet, 80, 2, 76), [1]);
 }
 
 /// Returns the epochs that the other stations end in.
@@ -243,17 +243,20 @@ fn force_on_a_stopped_relay(
 }
 
 #[test]
-fn with_no_fence_a_forced_epoch_stays_at_its_station_and_one_that_is_too_soon_begins_late() {
-    let mut fleet = Fleet::provision("one-speaker");
-    fleet.count_each();
-    fleet.make("soon", "fleet", 2, AIR);
-    fleet.give([0], "soon --catch-up");
-    fleet.play(1..=3);
-    assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 0));
-    assert_eq!(fleet.result(4, 3)["count"], ROVERS - 1);
-    fleet.give([7], "soon");
-    fleet.play_until(4..14, |run| fleet.result(4, run)["count"] == ROVERS);
-    assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
+fn with_no_fence_an_epoch_that_is_too_soon_begins_late_and_splits_nothing() {
+    for options in ["soon", "soon --catch-up"] {
+        let mut fleet = Fleet::provision("one-speaker");
+        fleet.count_each();
+        fleet.make("soon", "fleet", 2, AIR);
+        fleet.give([0], options);
+        fleet.play_until(1..14, |run| {
+            assert!(
+                fleet.result(4, run)["count"].as_u64() >= Some(7),
+                "run {run}"
+            );
+            (0..ROVERS).all(|id| fleet.status(id)["last_commit"]["epoch"] == 1)
+        });
+    }
 }
 
 #[test]
@@ -302,11 +305,11 @@ fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
 }
 
 #[test]
-fn on_apertures_two_runs_are_enough_for_an_epoch() {
+fn on_apertures_two_runs_are_enough_for_a_forced_epoch() {
     let mut fleet = Fleet::provision("apertures");
     fleet.count_each();
     fleet.make("soon", "fleet", 3, AIR);
-    fleet.give([0], "soon");
+    fleet.give([0], "soon --catch-up");
     fleet.play(1..=3);
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }

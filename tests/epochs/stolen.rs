@@ -109,7 +109,10 @@ fn commands_that_overlap_keep_each_other_s_changes() {
         let commands = lines.map(|it| scope.spawn(move || change(it)));
         fleet.play_until(2..40, |_| {
             let have_ended = || commands.iter().all(|it| it.is_finished());
-            wait_until(|| have_ended() || !fleet.status(0)["next_epoch"].is_null());
+            let is_busy = |it: Value| {
+                !it["next_epoch"].is_null() || it["last_commit"]["epoch"] != it["epoch"]
+            };
+            wait_until(|| have_ended() || is_busy(fleet.status(0)));
             have_ended() && fleet.status(0)["next_epoch"].is_null()
         })
     });

@@ -79,7 +79,8 @@ fn fill_disks(fleet: &Fleet, ids: Range<usize>, are_full: bool) {
 #[test]
 fn stations_whose_disks_are_full_follow_each_epoch_and_save_it_once_they_can() {
     let mut fleet = counted(|_| ());
-    let (last, relay) = (fleet.stations.len(), ROVERS);
+    // A relay with a full disk has no vote, so a quorum of them keep theirs.
+    let (last, relay) = (ROVERS + 4, ROVERS);
     for id in 7..last {
         // A write past the limit must fail, and not end the process.
         let line = format!(

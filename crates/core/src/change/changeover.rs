@@ -40,6 +40,10 @@ pub struct Changeover {
     stays_through: Option<Run>,
     /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
     awaits_epoch: bool,
+    /// Whether the operator has given the pending epoch to this very station.
+    pub is_handed: bool,
+    /// Whether only the operator says that it is committed. The station then passes it on as a command.
+    pub is_only_vouched: bool,
     /// The number of a theft that it has given up for a rival.
     dropped_theft: Option<u32>,
     contact: Contact,
@@ -83,6 +87,8 @@ impl Changeover {
             blob: Vec::new(),
             stays_through: None,
             awaits_epoch: false,
+            is_handed: false,
+            is_only_vouched: false,
             dropped_theft: None,
             contact: Contact::default(),
         }
@@ -151,7 +157,7 @@ impl Changeover {
     }
 
     /// Says which epoch is pending, and what of it to pass on: its announcement, `whole` and
-    /// [`abridged`](crate::abridge) by the one in force, or nothing if only the operator vouches for it.
+    /// [`abridged`](crate::abridge) by the one in force, or nothing if it went by hand.
     /// A commit stands, though the disk has lost it.
     pub fn hold(&mut self, mut pending: Option<Pending>, whole: &[u8], abridged: &[u8]) {
         let standing = pending.as_ref().map(|it| it.standing);
@@ -216,7 +222,10 @@ impl Changeover {
             node.announce(&[]);
             return node.hold_command(None);
         };
-        let (epoch, is_committed) = (&pending.epoch, pending.standing == Standing::Committed);
+        let (epoch, is_committed) = (
+            &pending.epoch,
+            pending.standing == Standing::Committed && !self.is_only_vouched,
+        );
         let bytes = &self.blob[usize::from(!is_committed)..];
         let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
         node.announce(&[(turn, bytes)]);
@@ -229,7 +238,7 @@ impl Changeover {
             has_keys: pending.has_keys || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
-                || courier.is_handed && !courier.is_spread(),
+                || self.is_handed && !courier.is_spread(),
         }));
         courier.note_delivery(node.was_delivered(turn, bytes));
         if is_committed && epoch.first_run <= node.keys().run() + self.fleet.rest() {
@@ -241,7 +250,10 @@ impl Changeover {
     pub fn end_run(&mut self, node: &Node) {
         let (run, report) = (node.keys().run(), node.last_report());
         self.contact.end_run(&self.fleet, self.id, run, report);
-        let blob = &self.blob[self.blob.len().min(self.committed().is_none().into())..];
+        let blob = &self.blob[self
+            .blob
+            .len()
+            .min((self.committed().is_none() || self.is_only_vouched).into())..];
         let holders = node.holders(blob);
         let told = holders
             .iter()
@@ -314,7 +326,10 @@ impl Changeover {
         let is_news = |it: &&mut Pending| it.standing == Standing::Offered;
         if let Some(pending) = self.holdings.pending.as_mut().filter(is_news) {
             pending.standing = Standing::Committed;
-            let tells = self.contact.is_in_stalled_part && self.blob.len() > 1 && pending.has_keys;
+            let tells = self.contact.is_in_stalled_part
+                && self.blob.len() > 1
+                && pending.has_keys
+                && !self.is_only_vouched;
             let runs = Allowance::of(&self.fleet, self.blob.len() as u16).runs + self.fleet.rest();
             self.stays_through = self
                 .contact

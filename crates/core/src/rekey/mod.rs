@@ -54,8 +54,6 @@ pub struct Courier {
     next: Option<Next>,
     inbox: Inbox,
     has_heard_own_beacon: bool,
-    /// Whether the operator has given the next announcement to this very station.
-    pub is_handed: bool,
 }
 
 /// The announcement that the station passes on.
@@ -101,7 +99,6 @@ impl Courier {
             next: None,
             inbox: Inbox::default(),
             has_heard_own_beacon: false,
-            is_handed: false,
         }
     }
 

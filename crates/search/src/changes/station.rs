@@ -215,7 +215,7 @@ impl Station {
         let whole = pending.map_or(&[][..], |it| &it.0.epoch.announcement);
         let abridged = abridge(whole, &self.epoch().common_text);
         (self.changes).hold(pending.map(|it| it.1.clone()), whole, &abridged);
-        (self.changes.courier.iter_mut()).for_each(|it| it.is_handed = self.identity.is_handed);
+        self.changes.is_handed = self.identity.is_handed;
         self.changes.follow(&mut self.host.node);
     }
 

@@ -119,21 +119,19 @@ impl Disk {
             .unwrap_or_default();
         let abridged = abridge(&outlook.announcement, &known);
         let is_unspread = next.as_ref().is_some_and(|it| it.identity.is_unspread());
+        let is_caught_up = next.as_ref().is_some_and(|it| it.identity.is_caught_up());
         let is_awaited = shared.lock().identity.clone().is_awaited();
         shared.update(|state| {
             state.is_awaited &= is_awaited;
             state
                 .changes
                 .await_epoch(state.changes.awaits_epoch() && is_awaited);
+            (state.changes.is_handed, state.changes.is_only_vouched) =
+                (is_unspread || is_caught_up, is_caught_up);
             state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
             state
                 .changes
                 .hold(outlook.pending, &outlook.announcement, &abridged);
-            state
-                .changes
-                .courier
-                .iter_mut()
-                .for_each(|it| it.is_handed = is_unspread);
             state.pending = next.as_ref().map(|it| it.identity.clone());
             (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
             shared.gate().expect(next, state.gate_orders());

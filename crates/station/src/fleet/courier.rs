@@ -38,7 +38,7 @@ impl Identity {
         let current = Fountain::new(self.serial(), &self.announcement()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        if self.has_mark(CAUGHT_UP) || self.is_newcomer() {
+        if self.is_caught_up() || self.is_newcomer() {
             courier.iter_mut().for_each(Courier::withhold);
         }
         let mut changes = Changeover::new(self.fleet.clone(), self.id(), self.serial(), courier);
@@ -51,12 +51,9 @@ impl Identity {
         self.has_mark(AWAITED)
     }
 
-    /// What the station passes on of this epoch while it is pending. The operator's word alone must not spread.
-    pub(super) fn passed_on(&self) -> Result<Vec<u8>> {
-        match self.has_mark(CAUGHT_UP) {
-            true => Ok(Vec::new()),
-            false => self.announcement(),
-        }
+    /// Whether the station was only told that the others have it.
+    pub fn is_caught_up(&self) -> bool {
+        self.has_mark(CAUGHT_UP)
     }
 
     /// Whether the hardware came with this epoch. It has that whether or not the fleet was ever given it.

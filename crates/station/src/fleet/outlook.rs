@@ -16,7 +16,7 @@ use crate::Folder;
 #[derive(Default)]
 pub(crate) struct Outlook {
     pub pending: Option<Pending>,
-    /// Empty if the station does not pass that on.
+    /// Empty if that went by hand.
     pub announcement: Vec<u8>,
     /// None if the station has no keys for it.
     pub identity: Option<Identity>,
@@ -80,7 +80,7 @@ impl Outlook {
     fn with_keys(running: &Identity, next: Identity, standing: Standing) -> Result<Self> {
         Ok(Outlook {
             pending: Some(next.card.roster.pending(standing, true)),
-            announcement: next.passed_on()?,
+            announcement: next.announcement()?,
             shut_out: left_behind(running, &next),
             identity: Some(next),
         })

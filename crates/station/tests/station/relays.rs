@@ -104,7 +104,7 @@ fn a_relay_that_is_paused_as_an_epoch_begins_does_not_show_it() {
         }
         let timing = site.timing();
         let slot_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
-        site.play_to(1, slot_of(PhaseKind::Count).unwrap());
+        site.play_to(1, slot_of(PhaseKind::Beacon).unwrap());
         site.control().set_stopped(&[RELAY], true).unwrap();
         site.play_to(2, slot_of(resumes_in).unwrap());
         site.control().set_stopped(&[RELAY], false).unwrap();
