@@ -1,7 +1,8 @@
 //! The log of a long-running command. Whoever logs never waits for stderr.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{panic, thread};
 
@@ -13,18 +14,18 @@ const MAX_WAITING_LINES: usize = 256;
 /// How long a program that ends waits for its last lines to be read.
 const LAST_LINES: Duration = Duration::from_millis(500);
 
-enum Message {
-    Line(Vec<u8>),
-    /// Dropped once all before it is written.
-    Flush(#[expect(dead_code)] SyncSender<()>),
-}
-
 /// Writes what is waiting when it is dropped.
-pub(crate) struct Log(SyncSender<Message>);
+pub(crate) struct Log(Queue);
 
-struct Queue {
-    lines: SyncSender<Message>,
+/// The lines that wait, and what tells that all are written. A thread writes them, and ends when there are none.
+#[derive(Clone, Default)]
+struct Queue(Arc<(Mutex<Waiting>, Condvar)>);
+
+#[derive(Default)]
+struct Waiting {
+    lines: VecDeque<Vec<u8>>,
     dropped: u64,
+    has_writer: bool,
 }
 
 /// Leaves out the libraries' `debug` and `trace`, which quote the requests and answers that pass.
@@ -48,59 +49,80 @@ impl log::Log for Discreet {
 impl Log {
     /// Sends the log, and any panic's message, to stderr. A program's own logger stays in place.
     pub fn start() -> Self {
-        let (lines, waiting) = mpsc::sync_channel(MAX_WAITING_LINES);
-        thread::spawn(|| {
-            for message in waiting {
-                if let Message::Line(line) = message {
-                    // There is nowhere to report that stderr is closed.
-                    let _ = io::stderr().write_all(&line);
-                }
-            }
-        });
-        let queue = Queue {
-            lines: lines.clone(),
-            dropped: 0,
-        };
+        let queue = Queue::default();
         let mut logger = Builder::from_env(Env::new().filter_or("QUIET_MESH_LOG", "info"));
         logger
             .format_target(false)
             // The gateway's alarms say the same in words.
             .filter_module("rumqttc", log::LevelFilter::Off)
-            .target(Target::Pipe(Box::new(queue)));
+            .target(Target::Pipe(Box::new(queue.clone())));
         let logger = logger.build();
         let level = logger.filter();
         if log::set_boxed_logger(Box::new(Discreet(logger))).is_ok() {
             log::set_max_level(level);
             panic::set_hook(Box::new(|panic| log::error!("{panic}")));
         }
-        Log(lines)
+        Log(queue)
     }
 
     /// Prints `text` whatever the log's level, unless nobody reads.
     pub fn print(&self, text: String) {
-        let _ = self.0.try_send(Message::Line(text.into()));
+        self.0.push(text.as_bytes());
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        let (done, written) = mpsc::sync_channel(0);
-        if self.0.try_send(Message::Flush(done)).is_ok() {
-            let _ = written.recv_timeout(LAST_LINES);
+        if !self.0.lock().has_writer {
+            // The system may have had no thread to give for the very error that says so.
+            return self.0.write_out();
         }
+        let written = &self.0.0.1;
+        drop(written.wait_timeout_while(self.0.lock(), LAST_LINES, |it| it.has_writer));
+    }
+}
+
+impl Queue {
+    fn lock(&self) -> MutexGuard<'_, Waiting> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn push(&self, line: &[u8]) {
+        let mut waiting = self.lock();
+        if waiting.lines.len() == MAX_WAITING_LINES {
+            waiting.dropped += 1;
+        } else {
+            let gap = match std::mem::take(&mut waiting.dropped) {
+                0 => String::new(),
+                count => format!("({count} lines were dropped while nobody read the log)\n"),
+            };
+            waiting.lines.push_back([gap.as_bytes(), line].concat());
+        }
+        if !waiting.has_writer {
+            // If the system has no thread to give, the next line asks again.
+            let queue = self.clone();
+            waiting.has_writer = thread::Builder::new()
+                .spawn(move || queue.write_out())
+                .is_ok();
+        }
+    }
+
+    fn write_out(&self) {
+        let mut waiting = self.lock();
+        while let Some(line) = waiting.lines.pop_front() {
+            drop(waiting);
+            // There is nowhere to report that stderr is closed.
+            let _ = io::stderr().write_all(&line);
+            waiting = self.lock();
+        }
+        waiting.has_writer = false;
+        self.0.1.notify_all();
     }
 }
 
 impl Write for Queue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let gap = match self.dropped {
-            0 => String::new(),
-            count => format!("({count} lines were dropped while nobody read the log)\n"),
-        };
-        let sent = self
-            .lines
-            .try_send(Message::Line([gap.as_bytes(), line].concat()));
-        self.dropped = sent.map_or(self.dropped + 1, |()| 0);
+        self.push(line);
         Ok(line.len())
     }
 

@@ -87,7 +87,12 @@ fn run(
         if !setup.is_debuggable {
             secrecy::forbid_dumps()?;
         }
-        let (folder, risk) = (Folder::new(folder), secrecy::forbid_swapping());
+        // Keys from a seed are no secret, and a fleet's worth of locked pages is slow to give back.
+        let risk = std::env::var_os(quiet_mesh_testbed::LAUNCHER)
+            .is_none()
+            .then(secrecy::forbid_swapping)
+            .flatten();
+        let folder = Folder::new(folder);
         let mut daemon = Daemon::open(&folder, driver, catalog)?;
         if let Some(risk) = risk.filter(|_| !folder.is_scratch()) {
             daemon.raise_alarm(risk);

@@ -59,7 +59,10 @@ impl Folder {
 
     /// The same for any `paths` that hold what is saved for this station.
     pub fn check_paths_last(&self, paths: &[PathBuf]) -> Result<()> {
-        for path in paths.iter().filter(|_| !self.is_scratch()) {
+        if self.is_scratch() {
+            return Ok(());
+        }
+        for path in paths {
             if let Some(medium) = volatile_medium(path, MAX_LAYERS) {
                 bail!(
                     "{} is on {medium}, so a reboot would lose what the station has called saved: \

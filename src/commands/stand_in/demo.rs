@@ -29,6 +29,10 @@ const STRUCK_SHARE: f64 = 0.05;
 /// How far rovers with no fence drive between runs, since they must stay in reach of each other.
 const DRIVE_M: f64 = 300.0;
 
+/// Linux's folder in memory, and the room that a station's folder takes there, with plenty to spare.
+const MEMORY: &str = "/dev/shm";
+const STATION_BYTES: u64 = 4 << 20;
+
 /// The demo's canyon.
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
@@ -72,7 +76,7 @@ impl DemoOptions {
         let out = match &self.out {
             Some(out) => out,
             None => {
-                scratch = tempfile::tempdir().context("making a temporary folder")?;
+                scratch = scratch_folder(experiment.timing().stations)?;
                 scratch.path()
             }
         };
@@ -134,4 +138,13 @@ impl DemoOptions {
         };
         Ok(scenario)
     }
+}
+
+/// A folder for what is not kept. In the field each station has a disk to itself, and here all would queue for one.
+/// No fault cuts the machine's power, so memory serves as well, unless it is short or the user has named a place.
+fn scratch_folder(stations: usize) -> Result<tempfile::TempDir> {
+    let room = rustix::fs::statvfs(MEMORY).map_or(0, |it| it.f_bavail * it.f_frsize);
+    let fits = room >= stations as u64 * STATION_BYTES && std::env::var_os("TMPDIR").is_none();
+    let in_memory = fits.then(|| tempfile::tempdir_in(MEMORY).ok()).flatten();
+    (in_memory.map_or_else(tempfile::tempdir, Ok)).context("making a temporary folder")
 }

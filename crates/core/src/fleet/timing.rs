@@ -56,6 +56,21 @@ pub struct Timing {
 impl Class {
     /// None with no fence. If the radio's frames are too short, it has the shortest that would do.
     pub fn timetable(&self) -> Option<Timetable> {
+        // A station's start asks for the same one many times, and each takes a millisecond or more.
+        #[cfg(feature = "std")]
+        {
+            use core::cell::Cell;
+            std::thread_local!(static LAST: Cell<Option<(Class, Option<Timetable>)>> = const { Cell::new(None) });
+            let last = LAST.take().filter(|it| it.0 == *self);
+            let timetable = last.map_or_else(|| self.fit_timetable(), |it| it.1);
+            LAST.set(Some((self.clone(), timetable.clone())));
+            timetable
+        }
+        #[cfg(not(feature = "std"))]
+        self.fit_timetable()
+    }
+
+    fn fit_timetable(&self) -> Option<Timetable> {
         let fence = self
             .fence
             .filter(|_| self.schedule == ScheduleKind::Cells)?;

@@ -353,6 +353,9 @@ impl Host for Air<'_> {
             return;
         }
         let waits = self.errands.clock_waits;
+        if let Some(start_threads) = self.errands.start_threads.take_if(|_| !waits) {
+            start_threads();
+        }
         let (salt, now) = self.with_gate(|air, gate| {
             let now = match air.is_tuned_to(gate.identity()) {
                 true => Some(reading),

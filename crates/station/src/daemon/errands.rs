@@ -31,6 +31,8 @@ pub(super) struct Errands<'a> {
     pub clock_waits: bool,
     /// [`Daemon::never_time_out`](super::Daemon::never_time_out).
     pub never_times_out: bool,
+    /// Starts the threads that only a real clock needs. Until its first reading no plan can be late.
+    pub start_threads: Option<Box<dyn FnOnce() + Send + 'a>>,
     queue: Sender<Errand>,
     /// The errands that are not done yet.
     pending: Arc<AtomicUsize>,
@@ -50,6 +52,7 @@ impl<'a> Errands<'a> {
             shared,
             clock_waits: false,
             never_times_out: false,
+            start_threads: None,
             queue,
             pending: pending.clone(),
             overdue: None,
@@ -103,7 +106,7 @@ impl<'a> Errands<'a> {
     }
 
     fn send(&mut self, errand: impl FnOnce(&Shared) + Send + 'static) {
-        if self.clock_waits {
+        if self.clock_waits || self.start_threads.is_some() {
             return errand(self.shared);
         }
         self.pending.fetch_add(1, Ordering::Relaxed);

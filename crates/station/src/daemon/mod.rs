@@ -1,4 +1,4 @@
-//! One running station: six threads, around the node's [`State`] and the schedule's [`Gate`].
+//! One running station: four threads, around the node's [`State`] and the schedule's [`Gate`]. A real clock adds two.
 //!
 //! On a real clock the radio's thread waits only for the gate, and does no IO but the radio's. So
 //! neither the disk, nor a client, nor an algorithm can delay a plan.
@@ -238,10 +238,15 @@ impl Daemon {
             let (epoch_bell, rings) = mpsc::sync_channel(1);
             // The change of epoch will meet the same fault, and report it.
             let move_gate = |()| drop(changeover::move_gate_if_due(folder, shared));
-            let epoch = shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate))?;
             let (mut errands, run_errands) = Errands::new(shared);
             errands.never_times_out = self.never_times_out;
-            let protocol = shared.spawn(scope, "protocol", run_errands)?;
+            let (started, helpers) = mpsc::channel();
+            errands.start_threads = Some(Box::new(move || {
+                let epoch = shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate));
+                for helper in [epoch, shared.spawn(scope, "protocol", run_errands)] {
+                    drop(started.send(helper.inspect_err(|_| shared.stop())));
+                }
+            }));
             let air = shared.spawn(scope, "radio", || {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
@@ -250,8 +255,14 @@ impl Daemon {
             let saves = shared.spawn(scope, "saves", || saver::serve(folder, shared, binding))?;
             self.server.serve();
             drop(stop_on_leaving);
-            let quiet = [protocol, saves, epoch].map(|it| it.join().map(Ok));
-            let mut ended = [air.join(), disk.join()].into_iter().chain(quiet);
+            let (air, helpers) = (air.join(), helpers.iter().collect::<Result<Vec<_>, _>>()?);
+            let quiet = Vec::from_iter(
+                helpers
+                    .into_iter()
+                    .chain([saves])
+                    .map(|it| it.join().map(Ok)),
+            );
+            let mut ended = [air, disk.join()].into_iter().chain(quiet);
             ended.try_for_each(|it| it.map_err(|_| anyhow!("a thread of the station panicked"))?)
         })
     }

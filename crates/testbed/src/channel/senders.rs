@@ -1,7 +1,6 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use mio::Registry;
 use quiet_mesh_radio::Outlet;
@@ -13,10 +12,8 @@ const CORES_PER_THREAD: usize = 4;
 /// Waking a thread costs as much as one send, so it is worth it only for several.
 const LEAST_BATCH: usize = 8;
 
-/// On the virtual clock the next batch is seldom further off, so a thread stays awake this long,
-/// and is then worth a smaller batch.
-const LINGER: Duration = Duration::from_micros(200);
-const LEAST_LINGERING_BATCH: usize = 2;
+/// On the virtual clock the event loop's own time is what all stations wait for.
+const LEAST_VIRTUAL_BATCH: usize = 2;
 
 type Batch = Vec<Arc<Outlet>>;
 
@@ -31,16 +28,16 @@ pub(crate) struct Senders {
 
 impl Senders {
     pub fn new(registry: &Registry, clock: Clock) -> io::Result<Self> {
-        let (linger, least_batch) = match clock {
-            Clock::Virtual => (LINGER, LEAST_LINGERING_BATCH),
-            Clock::Real => (Duration::ZERO, LEAST_BATCH),
+        let least_batch = match clock {
+            Clock::Virtual => LEAST_VIRTUAL_BATCH,
+            Clock::Real => LEAST_BATCH,
         };
         let registry = Arc::new(registry.try_clone()?);
         let count = MAX_THREADS.min(thread::available_parallelism()?.get() / CORES_PER_THREAD);
         let start = |_| {
             let (registry, (queue, batches)) = (registry.clone(), mpsc::channel::<Batch>());
             let work = move || {
-                while let Some(batch) = next_batch(&batches, linger) {
+                for batch in batches {
                     drain(&batch, &registry);
                 }
             };
@@ -80,17 +77,6 @@ impl Drop for Senders {
             let _ = thread.join();
         }
     }
-}
-
-fn next_batch(batches: &mpsc::Receiver<Batch>, linger: Duration) -> Option<Batch> {
-    let since = Instant::now();
-    while since.elapsed() < linger {
-        match batches.try_recv() {
-            Ok(batch) => return Some(batch),
-            Err(_) => thread::yield_now(),
-        }
-    }
-    batches.recv().ok()
 }
 
 fn drain(outlets: &[Arc<Outlet>], registry: &Registry) {

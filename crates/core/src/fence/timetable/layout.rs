@@ -125,9 +125,16 @@ impl Layout {
                 );
             }
         }
-        let paths_from = |station| {
+        // Every path of every station would take 30 MB on a fence of 1,700.
+        let mut loudest_m = vec![0.0f64; places.len()];
+        for &(station, listener) in &pairs {
+            let loudest_m = &mut loudest_m[usize::from(station)];
+            *loudest_m = loudest_m.max(ANSWER_MARGIN * fence.path_m(station, listener));
+        }
+        let paths_from = |station: Index| {
+            let paths = (open.iter().flatten()).map(|&it| (fence.path_m(station, it), it));
             let mut paths =
-                Vec::from_iter((open.iter().flatten()).map(|&it| (fence.path_m(station, it), it)));
+                Vec::from_iter(paths.filter(|it| it.0 <= loudest_m[usize::from(station)]));
             paths.sort_unstable_by_key(|(path_m, _)| path_m.to_bits());
             paths
         };
@@ -282,7 +289,7 @@ impl Layout {
 
 /// Gives each answer the first slot in which it reaches no listener that waits for another, and no
 /// other reaches its own. The loudest go first, and equals in no order.
-/// `paths` has each station's to every listener, the shortest first.
+/// `paths` has each station's to the listeners that its answers may reach, the shortest first.
 fn pack_answers(fence: &Fence, paths: &[Vec<(f64, Index)>], pairs: &[(Index, Index)]) -> Vec<u16> {
     let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
@@ -329,7 +336,15 @@ fn pack_call_requests(
             .any(|&it| fence.path_m(a, it) <= call_request_m)
             || (standby[&a].iter()).any(|&it| fence.path_m(it, b) <= loud_m(it, a))
     };
-    pack(listeners, |a, b| jams(a, b) || jams(b, a))
+    // Where paths are distances, no jam spans more than a standby's and a call request's.
+    let longest_m = (standby.iter()).flat_map(|(&a, all)| all.iter().map(move |&it| (a, it)));
+    let longest_m = longest_m.fold(1.0f64, |most, (a, it)| most.max(fence.path_m(a, it)));
+    let is_far = |a, b| {
+        fence.soundings.is_empty() && fence.path_m(a, b) > (CALL_REQUEST_MARGIN + 1.01) * longest_m
+    };
+    pack(listeners, |a, b| {
+        !is_far(a, b) && (jams(a, b) || jams(b, a))
+    })
 }
 
 /// Gives each station the first slot that is not taken by one with which it `clashes`.

@@ -34,7 +34,13 @@ impl Conductor {
     /// Stops waiting for the stations that have owed an answer for too long.
     pub(super) fn audit_debts(&mut self, calendar: &Calendar) {
         let now = self.endpoints.now;
-        if now - self.last_audit < AUDIT_EVERY {
+        // The virtual clock looks at no station before it is slow, and each audit visits them all.
+        let every = if self.clock == Clock::Real {
+            AUDIT_EVERY
+        } else {
+            SLOW / 4
+        };
+        if now - self.last_audit < every {
             return;
         }
         let gap = now - std::mem::replace(&mut self.last_audit, now);
