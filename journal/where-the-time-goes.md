@@ -59,3 +59,31 @@ A run has 1,290 ms of air, and its own frames need at least 658. A model that se
 | That model | 9 | 8 | 29 | 29 | 6 | 81 |
 
 So the contests are mostly empty slots, and the gather and the spread mostly repeats.
+
+## After them
+
+The same seed, on another machine of that kind: **11.8 s and 86 s of CPU, against 0.24 s and 7.7 s.** That machine simulated it in 5.1 s, not 8.5, so most of the difference is the machine's.
+[The gain is a fifth](a-cheaper-station.md), and on a disk it is in CPU alone. The air is the same.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was |
+|---|---|---|---|---|---|---|---|
+| Laying the fence, provisioning | 1.80 |  |  |  | 0.0, 0.0, 0.0, 2.2 |  |  |
+| Starting | 1.66 | 0.67 | 1.28 | 1.51 | 11.5, 0.1, 1.6, 0.8 | 18%, 8%, 74% | a new process 100% |
+| Saves | 0.73 | 0.58 | 0.67 | 0.69 | 1.8, 0.4, 3.4, 0.8 | 6%, 78%, 16% | a rover slow to answer 100% |
+| Holds for faults | 3.04 | 1.51 | 2.04 | 2.89 | 4.4, 0.8, 2.2, 1.2 | 20%, 34%, 46% | a new process 91% |
+| Roll calls, orders | 0.78 | 0.61 | 0.74 | 0.78 | 2.9, 0.8, 0.1, 1.7 | 1%, 0%, 99% | a relay waiting for others 53%; a relay slow to answer 45% |
+| Contests, echoes | 0.82 | 0.59 | 0.77 | 0.82 | 4.1, 1.9, 0.1, 2.5 | 4%, 0%, 96% | a rover slow to answer 64%; a relay slow to answer 21% |
+| Gather | 0.81 | 0.74 | 0.78 | 0.81 | 4.6, 1.1, 0.1, 1.9 | 1%, 0%, 99% | a relay waiting for others 74%; a relay slow to answer 26% |
+| Spread | 0.61 | 0.56 | 0.58 | 0.61 | 2.2, 0.8, 0.1, 2.2 | 1%, 0%, 99% | a relay waiting for others 86%; a relay slow to answer 14% |
+| Vote, beacon | 0.48 | 0.39 | 0.44 | 0.48 | 3.9, 1.0, 0.1, 2.1 | 2%, 0%, 98% | a relay waiting for others 86%; a relay slow to answer 14% |
+| Deadline, questions, inputs | 0.55 | 0.02 | 0.05 | 0.09 | 8.9, 2.2, 1.1, 1.2 | 69%, 0%, 31% | a rover slow to answer 51%; a relay slow to answer 49% |
+| Last deadline, stopping, `check` | 0.49 |  |  |  | 5.9, 0.5, 0.3, 2.8 | 28%, 0%, 71% |  |
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 1.45 | 2.47 |
+| `result`, between runs | 0.26 | 0.52 |
+| `submit`, while runs race | 2.16 | 6.95 |
+| `result`, while runs race | 0.29 | 0.80 |
+
+A save that a hold's block begins counts as that hold's, which is why stations wait for the disk there.
