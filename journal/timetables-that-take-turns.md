@@ -20,6 +20,8 @@ Controllers, the launcher and the folder's mark go by one time, so the timetable
 - **A station that changes over between two turns has played that run.** It stands aside until the next, or it would be told a time that it has passed.
 - **A hello in another timetable's turn is answered at once** unless it would move the clock. We first meant to put them all off. But a new timetable starts at the old one's deadline, so on the real clock all but the first to change over would have missed their first run.
 
+On real processes and the real clock, with a period of 12 s, two rovers and a relay were off for a `fleet add`. They played run 6 on the old timetable, were tapped, heard the beacon, and committed run 7 with the rest.
+
 ## What is left
 
 The channel still chooses one timetable, by its relays and then its rovers, where two cannot take turns. That is on shards, which would have to agree on each turn, for runs that overlap on the real clock, for two periods, and across an epoch by hand.
