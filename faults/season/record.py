@@ -117,16 +117,19 @@ class Record:
             runs = (run for run, it in self.epochs.items() if it >= change["epoch"])
             return min((it for it in runs if it >= change["first_run"]), default=math.inf)
 
-        def reached(change: Line) -> float:
-            """When the first station that was there before had changed over."""
-            old = (it for it in self.of_type["status"] if epoch_of(it["machine"]) < change["epoch"])
-            return min((it["at"] for it in old if it["epoch"] >= change["epoch"]), default=math.inf)
+        def decided(change: Line) -> float:
+            """The deadline of the last commit before it."""
+            return max(
+                (run + 1 for run, it in self.epochs.items() if it < change["epoch"]), default=0
+            )
 
-        return [
-            it | {"began": began(it), "reached": reached(it)}
-            for it in told
-            if it["change"] not in dropped
-        ]
+        kept = (it for it in told if it["change"] not in dropped)
+        return [it | {"began": began(it), "decided": decided(it)} for it in kept]
+
+    @cached_property
+    def epochs_held(self) -> dict[tuple[str | None, float], int]:
+        """By machine and deadline."""
+        return {(it["machine"], it["at"]): it["epoch"] for it in self.of_type["status"]}
 
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""

@@ -226,7 +226,8 @@ class Site:
         moment = {"At": {"run": run, "slot": int(slots * (at - run)) if at % 1 else 2**64 - 1}}
         self.channel.ask({"hold-at": moment})
         wait = {"wait-until": {"time": moment, "timeout_ms": LONGEST_WAIT_S * 1000}}
-        assert await asyncio.to_thread(self.channel.ask, wait) == "done", "the clock stands"
+        is_done = await asyncio.to_thread(self.channel.ask, wait) == "done"
+        assert is_done, f"the clock stands: {self.channel.ask('status')}"
         self.at, self.last_run = at, self.last_run if at % 1 else run
         assert (await asyncio.to_thread(self.channel.sample))["run"] <= run, "a number is skipped"
         self.stepped.set()

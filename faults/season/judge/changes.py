@@ -45,7 +45,7 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     """It is late only if the station that was given it could not pass it on, or a run that had to failed."""
     first_run, via = change["first_run"], id_of(change["via"])
     # A command that waited has signed at some time since it was last seen to wait.
-    since: float = change["since"]
+    since: float = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
     late = [it for it in record.epochs if first_run <= it < change["began"]]
     is_in_time = not late or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")

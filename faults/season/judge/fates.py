@@ -72,7 +72,14 @@ def may_predate(record: Record, correction: Line, answer: Line, season: float) -
         return not any(
             it["t"] < correction["t"] and it["message"]["run"] >= season for it in reports
         )
-    return correction["at"] < season + 1 or lacks_notes(record, correction, answer)
+    # Hardware that has committed no run of the season has only dates from before it.
+    machine = next(it for it in record.of_type["attempt"] if it["t"] == answer["attempt"])[
+        "machine"
+    ]
+    runs = (run for run, it in record.commits.items() if machine in it)
+    return not any(season <= it <= correction["at"] - 1 for it in runs) or lacks_notes(
+        record, correction, answer
+    )
 
 
 def lacks_notes(record: Record, request: Line, answer: Line) -> bool:

@@ -7,6 +7,9 @@ from ...record import quorum_of
 from ...verdict import Verdict
 from ..record import LOG_LOSSES, STORE_LOSSES, Record, epoch_of, id_of
 
+KEEP_TIMETABLE = ("stolen", "replace", "season", "rename", "rest")
+RUNS_BETWEEN_SEARCHES = 6
+
 
 def judge_progress(record: Record, verdict: Verdict) -> None:
     began, ended = record.settings["at"], record.of_type["closing"][-1]["at"]
@@ -112,13 +115,20 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
-    """One that was away as an epoch began catches up from the beacon of its next whole run."""
-    starts = (at for it in record.changes for at in (it["reached"], it["began"]))
-    if not any(fault["at"] < it <= fault["until"] for it in starts):
+    """One that was away as an epoch began catches up from the beacon of its next whole run. If the runs
+    have moved, it must first search for them."""
+    missed = [
+        it
+        for it in record.changes
+        if any(fault["at"] < at <= fault["until"] for at in (it["decided"], it["began"]))
+    ]
+    if not missed:
         return False
-    later = range(math.ceil(fault["until"]), run)
-    played = (it for it in later if not record.rests_in(it))
-    return not any(is_whole(record, fault.get("machine"), it) for it in played)
+    machine, later = fault.get("machine"), range(math.ceil(fault["until"]), run)
+    whole = sum(is_whole(record, machine, it) for it in later if not record.rests_in(it))
+    has_moved = any(it["kind"] not in KEEP_TIMETABLE for it in missed)
+    is_behind = record.epochs_held.get((machine, run), math.inf) < missed[-1]["epoch"]
+    return whole <= RUNS_BETWEEN_SEARCHES * (has_moved and is_behind)
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
