@@ -43,6 +43,9 @@ pub struct Bounds {
     /// Wipes and rollbacks. All are of one disk, since these fleets have one to spare.
     pub disk_losses: u8,
     pub stalls: u8,
+    /// Any parties of the relays lose both their files, or their disks stall for good.
+    pub relay_losses: u8,
+    pub relay_stalls: u8,
     /// The blocks of a gather that some relays sleep through.
     pub lapses: u8,
     /// Whether cuts and restarts on the fence come only before the blocks that they matter most in, and
@@ -202,6 +205,11 @@ impl Model for Search {
                 .skip(1)
             {
                 allow(Move::Lapse(relays), may_lapse);
+                allow(
+                    Move::WipeRelays(relays),
+                    left.relay_losses > 0 && (is_due || state.is_at_deadline()),
+                );
+                allow(Move::StallRelays(relays), left.relay_stalls > 0 && is_due);
             }
         }
         allow(Move::Add, left.adds > 0 && !state.is_stalled(X));
@@ -237,6 +245,8 @@ impl Model for Search {
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
             Move::Stall(_) => left.stalls -= 1,
+            Move::WipeRelays(_) => left.relay_losses -= 1,
+            Move::StallRelays(_) => left.relay_stalls -= 1,
             Move::Lapse(_) => left.lapses -= 1,
             Move::Wipe(_) | Move::Rollback => {
                 left.disk_losses -= 1;

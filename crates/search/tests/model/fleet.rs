@@ -29,6 +29,8 @@ pub enum Move {
     Swap,
     Restart(StationId),
     Wipe(StationId),
+    WipeRelays(Group),
+    StallRelays(Group),
     Backup,
     Rollback,
     /// The station's writes stay in flight from now on.
@@ -156,6 +158,12 @@ impl State {
             }
             Move::Restart(id) => self.befall(id, Befall::Restart(None)),
             Move::Wipe(id) => self.lose_disk(id, Some(Backup::default())),
+            Move::WipeRelays(relays) => self
+                .ids(relays)
+                .for_each(|id| self.lose_disk(id, Some(Backup::default()))),
+            Move::StallRelays(relays) => self
+                .ids(relays)
+                .for_each(|id| self.befall(id, Befall::Stall)),
             Move::Backup => self.backup = Some(self.host(X).backup()),
             Move::Rollback => self.lose_disk(X, self.backup.clone()),
             Move::Stall(id) => self.befall(id, Befall::Stall),

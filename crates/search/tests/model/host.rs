@@ -217,7 +217,10 @@ impl Hosts {
             },
         };
         let is_rover = self.fleet.index_of(host.station.id).is_none();
-        let store = is_rover.then(|| host.store_hash());
+        let store = match is_rover {
+            true => host.store_hash(),
+            false => hash_of(host.station.store.0.get(&Record::Replica)),
+        };
         let disk = (host.stalled, host.kept_disk, host.saved, store);
         host.hash = hash_of((node, host.salt, host.fleet.epoch(), disk));
         let mut known = self.known.lock().unwrap();
@@ -334,6 +337,9 @@ impl Host {
                 let proposal = write.iter().find(|it| it.0 == Record::Snapshot);
                 self.saved = proposal.map(hash_of).or(self.saved);
             }
+            // A note that the replica is lost is far shorter.
+            let replica = (write.iter()).find(|it| it.0 == Record::Replica && it.1.len() > 64);
+            self.saved = replica.filter(|_| is_new).map(hash_of).or(self.saved);
             if self.stalled {
                 break;
             }

@@ -23,6 +23,8 @@ const ONE_RUN: Bounds = Bounds {
     restarts: 0,
     disk_losses: 0,
     stalls: 0,
+    relay_losses: 0,
+    relay_stalls: 0,
     lapses: 0,
     is_coarse: false,
     are_cuts_one_way: None,
@@ -81,6 +83,7 @@ cases! {
     #[cfg(test)]
     a_fence_with_one_cut: FENCE {}
     acceptors_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 2, restarts: 1, sights: &[Commit, Abort] }
+    relays_that_lose_their_disks: FENCE { runs: 2, talks: 0, relay_losses: 1, is_coarse: true, sights: &[Commit, Abort] }
     three_rovers_in_every_order_of_messages: ONE_RUN { rovers: 3, frail: 0 }
     four_rovers_with_a_restart: ONE_RUN { air: Groups, frail: 1, talks: 2, restarts: 1 }
     four_rovers_with_two_nominations: ONE_RUN {
@@ -100,6 +103,12 @@ cases! {
     }
     deep_fence_over_two_runs_with_an_order_and_a_lost_disk: TWO_FENCED_RUNS { are_cuts_one_way: Some(false) }
     deep_fence_over_two_runs_with_a_one_way_cut: TWO_FENCED_RUNS { are_cuts_one_way: Some(true) }
+    deep_fence_over_two_runs_with_a_cut_and_relays_that_lose_their_disks: FENCE {
+        runs: 2, relay_losses: 1, is_coarse: true
+    }
+    deep_fence_with_relays_whose_disks_stall_and_are_lost: FENCE {
+        runs: 2, talks: 0, relay_stalls: 1, relay_losses: 1, is_coarse: true, sights: &[Commit, Abort]
+    }
     deep_an_order_and_a_state_through_a_lost_disk: RECOVERY {
         adds: 0, orders: 1, sights: &[CommitBesideAbort, Delivery]
     }
