@@ -1,10 +1,38 @@
-# Relays that vote: a model check, and an order in which to build it
+# Relays that vote
 
-No station follows these rules yet. `cargo test -p quiet-mesh-search --test voting` checks them in about 20 s of one core.
+On a fence the fixed stations are the voters, and rovers are clients. [The protocol](../docs/protocol.md#the-snapshot) has the rules as they stand. They were first checked as a model, which the second half of this entry
+records. That model now calls the core's own `Epoch::draft`: `cargo test -p quiet-mesh-search --test voting`.
+
+## What was built
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| How does an epoch name its voters? | Every fixed station, with the memberships that rovers have. One that has no vote has a gap in its membership | A list in the trailer of the announcement. Gaps already travel, and already say who was among an earlier epoch's voters |
+| How does a stored header say who voted? | A spare bit of its quorum. Every old header, floor and announcement then reads as "the rovers", which is all that a conversion needs | A new format. Headers lie in the middle of records, so no field could be added |
+| How do rovers hand the vote to a fence? | By rule 11, for an upgrade and for a fleet that gains a fence alike. A quorum of entries shows their last commit, and ends their voting | A joint step, for which rovers would need the poll |
+| How does a fence hand it back? | The epoch begins an era. Its first run needs a rover that committed the change, or every rover. Any later run of the old fence is void | A joint step, since no relay is left to vote. A quorum of rovers alone may all have slept through the last commit |
+| Where does a relay save? | One record, which is part of the log, and so is in both files. It casts no vote if the second has missed the write | The snapshot's two copies, which a start compares by the rover's lineage. A parked rover has both kinds |
+| Is a relay with a lost or restored store behind? | No. The second file has every vote | The model's rule, by which it is. A restore of every store at night would then have waited for every rover |
+| Since when is a wiped relay behind? | Since the run of its keys, which outlive both files | Since its start, as for a rover. A fence that was off for one run would then never recover from the rovers that heard its last |
+| What if nobody heard the last run? | Every rover is enough, if a quorum of relays is behind. That gives up only runs which nobody was told of | A quorum of rovers, which undoes a night shift's runs. Or nothing but a forced change, as the model had it |
+| What if every disk goes back unnoticed? | A rover that has committed a later run stops the draft, and hands its snapshot in | Going on, as rule 4 would have it. The commit then shows that rover, but only once the assumption has failed |
+| How is a converted relay told from a wiped one? | A mark in `identity`, which its first start under this release makes | The store's format. Relays of early releases had no store, and a wiped one writes another |
+| When do fewer voters take over? | Once they have three quarters of the margin that they could have | Today's rule, that they can spare as many. A smaller set never can |
+
+**What rested on the rovers' votes.** A client no longer saves the proposal, and three things had leant on that.
+
+- It showed a slow disk in time to abort at the deadline. The save of the entry does that now.
+- A claim names an entry more than 60 runs after its last commit only by its snapshot. So a rover that has not committed for that long still saves the proposal.
+- A rover that is killed between the proposal and the deadline could learn that run's result by itself. It now needs another rover for that, so a lone rover's last run may have no result anywhere. Its input is counted all the same.
+
+A copy's caveat has gone on a fence, where it cost a rover with no serial the first run of each shift. The record of runs that a rover may have endorsed stays, since it keeps a wrong clock from making a log forget an entry.
+
+**Wrong guesses.** The quorum of rule 11 was first counted by alias, which stopped being sound once aliases lasted for life. A claim now says when its rover joined, while rovers may still have the vote. And the check that a new epoch keeps
+a quorum went on counting rovers against the fence's voters, so it refused every change.
 
 ## The problem
 
-Rovers vote, so nothing commits while most of them are off, and relays must fetch the snapshot from a rover. The design that cures this was put together from
+Rovers voted, so nothing committed while most of them were off, and relays had to fetch the snapshot from a rover. The design that cured this was put together from
 several models, and mended by reading. None of the mends had been checked, and a mistake in them undoes committed runs.
 
 ## The rules that were checked
@@ -24,7 +52,7 @@ The numbers are the design's. Its rules 7 to 10 are about air and keys, and are 
 
 Each step of the model is a whole phase: any relays and rovers enter under a list, and any save its proposal or hear it. That takes in every cut and every loss.
 Two things are judged between runs, by playing ahead: that no choice of rovers changes whether the same relays draft, and that three calm runs count a shift of any one rover.
-Each of the 15 cases must also reach a goal, such as a commit with no members, or one that has moved the vote. They have 2 to 4 relays, up to 3 rovers, 4 runs and 3 faults, and 1.9 million states in all.
+Each of the cases must also reach a goal, such as a commit with no members, or one that has moved the vote. They have 2 to 4 relays, up to 3 rovers, 4 runs and 3 faults.
 
 ## What it found
 
@@ -47,23 +75,6 @@ Two more things came out of writing it down.
 
 ## What it leaves out
 
-The acceptors' lock is taken as sound, which `fence_proofs` checks. So are clocks, and rovers' disks: the rovers' quorum in rule 11 is a plain majority here. There are no clones, thefts, orders, receipts
+The acceptors' lock is taken as sound, which `fence_proofs` checks. So are clocks, and rovers' disks. There are no clones, thefts, orders, receipts
 or keys, only one ordinary change and one forced one, and no time, so nothing of "no plan waits for a disk". A rover's log is not there, and the two controls for its outcome do little more than restate rule 3.
-An unnoticed old disk beside two lost ones is beyond the spare, and was not tried. The model shares only `quorum_of` with the core, so it checks no code.
-
-## An order in which to build it
-
-Each step leaves the census working, and can land alone.
-
-| | Step | Where | Checked by |
-|---|---|---|---|
-| 1 | Relays save each sealed proposal and its state, in both files, and load them at a start. Nothing rests on it yet, but a restart no longer fetches the snapshot from a rover | `Replica` gains bytes. `Node::take_part` and `close` stop at `is_rover`, and the saver needs a record for relays | The simulator's wipes and rollbacks, of relays |
-| 2 | A relay's row in the gather becomes its entry: its snapshot's version, whether it knows that committed, and its disk. It is made under the closed list, and not if `is_barred` | Today listeners report a station's row for it, with no bytes: `Attendee`, `RowNumbers`. An entry must come from the relay itself, under its own list's name, so guards need turns inward | `no_length_…` and the audit, since no rover may change that row |
-| 3 | The gather carries the snapshot from relays, and proposals may have no members. A repeat replaces `SealedState::Missing`, and a proposal is cut but never refused | `Member::offer` moves to `RelayState`. `Replica::draft`, `state_after` | A shift change with no overlap, with `sites` |
-| 4 | `Electorate` can name relays. `Epoch::draft` gets the first two mends, and `Entrant` comes from step 2's rows. Rovers still vote | `chain/header.rs`, `snapshot/quorum.rs` | This model, calling `Epoch::draft` in place of its own `draft_on` |
-| 5 | Relays vote: `Tally::add_vote` takes the relay's own number once its save is done, and `Count` its rows. The configuration says who votes, and the conversion flips that with rule 11 | `RowNumbers::of_votes`, `Drafter::is_quorum`, `Carrier::cast_vote`, `crates/upgrade` | `search/tests/model` on the fence, with relays' disks among its faults |
-| 6 | The poll goes, with the heartbeat, raises and invitations before it | `take_votes` in `timetable/blocks.rs`, `Vote`, `PollInvitation`, `Turns::Admitted` | The audit, and the air's figures |
-| 7 | The forced change, with its range, and a command that says which relays must stay off | `change/`, the operator's commands | The forcing cases here |
-
-Step 2 has the trap. A guard has few turns or none, and today it needs none, since a listener speaks for it. A vote or an entry that another relay passes on is safe only if the voter itself has
-sent it under that list or for that digest. So each relay needs a slot of its own after the naming, and another after its save. The second block of the first watch and the heartbeat have those slots, but are sealed for no list and no digest today.
+An unnoticed old disk beside two lost ones is beyond the spare, and was not tried. Rules 1 and 11, and whom to count, are the core's. The others are the model's own, and `search/tests/model` plays the real nodes with relays' disks lost and stalled.

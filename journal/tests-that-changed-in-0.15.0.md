@@ -92,6 +92,9 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_theft_waits_for_the_change_…`, `a_theft_that_waits_signs_…`, `commands_that_overlap_…`, and the known issue of a theft's three runs | A theft goes ahead of a change that is due with the same run, so the other is a run older here, or has `--wait` | The first asserts that three runs commit from the command until it is in force |
 | `a_resting_fleet_is_silent_…` | A rest's numbers have no record | It also asserts the export and the counter |
 | The judge of `search --changes`, and its known issue with no fence | Every epoch needs a decided run and a quorum of holders. The known issue is a plain sweep | Four fifths of the fence no longer pass, and operators now use stations that are cut off too |
+| `search/tests/voting` | It calls `Epoch::draft`, and each control misleads that. An old store beside its second file loses nothing now, and the roster has one rover that never comes | Every control still gives its breach. One more case has every rover |
+| `a_station_names_the_relay_to_mend_…` | Its runs abort for want of relays, since ten missing rovers stop none | It asserts the same three fields, and the same alarm |
+| `a_power_cut_at_any_step_of_a_changeover_…` | `identity` has one more file, which is empty | It still lists every file |
 
 ## The second reading
 

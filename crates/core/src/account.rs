@@ -261,12 +261,16 @@ impl Account {
             self.saver.step(Step::Enter(run));
             return None;
         };
-        let committed = self.saver.head.committed.filter(|_| self.caveat.is_none());
+        // Once the fence has the vote, a copy's claim is like any other.
+        let is_client =
+            fleet.fence().is_some() && self.snapshot.header().is_some_and(|it| it.voters.is_fixed);
+        let caveat = (self.caveat).filter(|&it| !is_client || it != Caveat::Copied);
+        let committed = self.saver.head.committed.filter(|_| caveat.is_none());
         let mut entry = Entry {
             claim: keeper.claim(run, &self.snapshot, committed),
             committed,
             snapshot: self.snapshot.version(fleet),
-            caveat: self.caveat,
+            caveat,
             holds_command: false,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
         };
@@ -312,7 +316,7 @@ impl Account {
 
     /// The same at a fixed station, whose `replica` has the proposal of `run`.
     pub fn save_replica(&mut self, run: Run, replica: Vec<u8>) {
-        self.voter.save(&self.fleet, run, replica, &mut self.saver);
+        self.voter.save(run, replica, &mut self.saver);
         // A parked rover's lineage follows the snapshot that it has opened.
         if !self.fleet.is_rover(self.id) {
             let lineage = &mut self.saver.lineage;

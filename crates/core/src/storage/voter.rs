@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{Disk, Epoch, Header};
 use crate::storage::saver::Saver;
 use crate::storage::store::{encode, load};
-use crate::{Fleet, Record, Run, Store, StoreError, Write};
+use crate::{Record, Run, Store, StoreError, Write};
 
 /// [`Record::Replica`].
 #[derive(Serialize, Deserialize)]
@@ -19,8 +19,8 @@ enum Kept {
     Blank,
     /// It has lost what it voted for, which was in no later epoch than this, and before this run.
     Behind(Loss),
-    /// The sealed bytes, and zeros.
-    Held(Vec<u8>, Vec<u8>),
+    /// A sealed proposal. Each has the same length, so the time of its save shows nothing of the rovers.
+    Held(Vec<u8>),
 }
 
 pub(crate) type Loss = (u32, Run);
@@ -59,7 +59,7 @@ impl Voter {
             None => voter.behind = has_run.then_some(until),
             Some(Kept::Blank) => {}
             Some(Kept::Behind(earlier)) => voter.behind = Some(earlier),
-            Some(Kept::Held(bytes, _)) => voter.note_held(hold(&bytes), until),
+            Some(Kept::Held(bytes)) => voter.note_held(hold(&bytes), until),
         }
         Ok(voter)
     }
@@ -94,13 +94,9 @@ impl Voter {
         }
     }
 
-    /// Saves a `replica` that has the proposal of `run`. The vote follows the sync, whose time must not show the rovers.
-    pub fn save(&mut self, fleet: &Fleet, run: Run, replica: Vec<u8>, saver: &mut Saver) {
-        let longest = fleet
-            .timetable()
-            .map_or(0, |it| it.load().longest_proposal());
-        let zeros = vec![0; longest.saturating_sub(replica.len())];
-        saver.save_record(encode(Record::Replica, &Kept::Held(replica, zeros)));
+    /// Saves a `replica` that is the proposal of `run`. The vote follows the sync.
+    pub fn save(&mut self, run: Run, replica: Vec<u8>, saver: &mut Saver) {
+        saver.save_record(encode(Record::Replica, &Kept::Held(replica)));
         saver.vote_after(run);
         (self.behind, self.is_copy) = (None, false);
         (self.newest, self.unheld) = (Some(run), None);

@@ -103,9 +103,6 @@ cases! {
     }
     deep_fence_over_two_runs_with_an_order_and_a_lost_disk: TWO_FENCED_RUNS { are_cuts_one_way: Some(false) }
     deep_fence_over_two_runs_with_a_one_way_cut: TWO_FENCED_RUNS { are_cuts_one_way: Some(true) }
-    deep_fence_over_two_runs_with_a_cut_and_relays_that_lose_their_disks: FENCE {
-        runs: 2, relay_losses: 1, is_coarse: true
-    }
     deep_fence_with_relays_whose_disks_stall_and_are_lost: FENCE {
         runs: 2, talks: 0, relay_stalls: 1, relay_losses: 1, is_coarse: true, sights: &[Commit, Abort]
     }
@@ -136,6 +133,7 @@ cases! {
 }
 
 cases! {
-    #[ignore = "takes over 20 minutes: run by .ci/deep"]
+    #[ignore = "takes 3 to over 20 minutes: run by .ci/deep"]
+    slow_fence_with_a_cut_and_relays_that_lose_their_disks: FENCE { runs: 2, relay_losses: 1, is_coarse: true }
     slow_fence_with_a_cut_and_a_restart_before_any_block: FENCE { restarts: 1 }
 }

@@ -65,6 +65,8 @@ fn a_lone_rover_is_counted_at_once_after_a_week_in_which_every_relay_restarts() 
     each(&mut sim, &relays, restart);
     for (id, sum) in [(3, 1_005), (4, 1_010), (3, 1_015)] {
         shift(&mut sim, id..id + 1);
+        // A machine that shows no serial takes itself for a copy after each boot.
+        sim[id].node.leave_quorums();
         add(&mut sim, id, 5);
         assert_eq!(census(&mut sim), Some([1, sum]));
     }
@@ -166,7 +168,7 @@ fn a_fence_that_loses_every_disk_at_night_waits_for_every_rover() {
 }
 
 #[test]
-fn a_relay_votes_only_for_what_it_has_saved() {
+fn a_relay_enters_and_votes_only_for_what_it_has_saved() {
     for disk in [
         Disk::new(0, Some(WriteFault::Lost)),
         Disk::new(u32::MAX, None),
@@ -180,6 +182,12 @@ fn a_relay_votes_only_for_what_it_has_saved() {
             each(&mut sim, &relays, |sim, id| sim[id].disk = Disk::default());
         }
         assert_eq!(census(&mut sim), Some([12, 1_000]));
+        // Nor does it enter before its disk says that it may have.
+        each(&mut sim, &relays[..=spare], |sim, id| sim[id].disk = disk);
+        assert_eq!(
+            (census(&mut sim), stall(&sim, 0)),
+            (None, Some(Stall::TooFewRelays))
+        );
     }
 }
 
