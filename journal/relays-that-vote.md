@@ -17,6 +17,7 @@ records. That model now calls the core's own `Epoch::draft`: `cargo test -p quie
 | What if nobody heard the last run? | Every rover is enough, if a quorum of relays is behind. That gives up only runs which nobody was told of | A quorum of rovers, which undoes a night shift's runs. Or nothing but a forced change, as the model had it |
 | What if every disk goes back unnoticed? | A rover that has committed a later run stops the draft, and hands its snapshot in | Going on, as rule 4 would have it. The commit then shows that rover, but only once the assumption has failed |
 | How is a converted relay told from a wiped one? | A mark in `identity`, which its first start under this release makes | The store's format. Relays of early releases had no store, and a wiped one writes another |
+| Which relays get the vote at an upgrade? | All, less those of the last epoch that brought over a quarter of the fence. Those join by a joint step | All of them. A fleet that was upgraded in mid-move, with 17 of its 31 relays in crates, never committed again |
 | When do fewer voters take over? | Once they have three quarters of the margin that they could have | Today's rule, that they can spare as many. A smaller set never can |
 
 **What rested on the rovers' votes.** A client no longer saves the proposal, and three things had leant on that.

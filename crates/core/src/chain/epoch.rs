@@ -1,10 +1,14 @@
 //! What the operator signs, and which of those a station plays.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Role, Run, StationId};
+
+/// Fewer fixed stations are only what is left of an earlier fence.
+const LEAST_FENCE: usize = 8;
 
 /// All of an epoch that bears on consensus. It stands alone: a station needs none before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -188,6 +192,27 @@ impl Epoch {
             is_fixed: !self.fixed.is_empty(),
             quorum: quorum_of(self.voters().count()) as u16,
         }
+    }
+
+    /// Those to whom its rovers pass the vote. The relays of a move may still be in their crates, so the last epoch
+    /// that brought over a quarter of the fence is left to a joint step, if a fence stood before it.
+    pub(super) fn first_fixed_voters(&self) -> Electorate {
+        let count = |is_meant: &dyn Fn(&Membership) -> bool| {
+            self.fixed.iter().filter(|it| is_meant(&it.1)).count()
+        };
+        let before = |since: u32| count(&|it| since > 0 && it.includes(since - 1));
+        let is_move = |&since: &u32| {
+            4 * count(&|it| it.since == since) > self.fixed.len() && before(since) >= LEAST_FENCE
+        };
+        let joined = BTreeSet::from_iter(self.fixed.iter().map(|it| it.1.since));
+        joined
+            .into_iter()
+            .rfind(is_move)
+            .map_or(self.electorate(), |since| Electorate {
+                epoch: since - 1,
+                is_fixed: true,
+                quorum: quorum_of(before(since)) as u16,
+            })
     }
 
     /// Its floor, as voters that can be counted.

@@ -112,7 +112,7 @@ impl Epoch {
             let mut all = [voters].into_iter().chain(joining);
             all.all(|it| self.margin(it, rovers.iter().copied()) >= 0)
                 .then_some(())?;
-            (voters, joining) = (own, None);
+            (voters, joining) = (self.first_fixed_voters(), None);
         }
         if self.floor != self.oldest_voters() && !self.has_left_fence(base, entrants.rovers) {
             return None;
@@ -243,10 +243,48 @@ impl Epoch {
             None => (floor, None),
         };
         match voters.rank().cmp(&floor.rank()) {
+            // A fence's first voters may be of an earlier epoch than the rovers from whom they took over.
+            Ordering::Less
+                if voters.is_fixed
+                    && !floor.is_fixed
+                    && version.is_some_and(|it| it.is_current) =>
+            {
+                (voters, joining)
+            }
             Ordering::Less => (floor, None),
             // A floor may ask for more than the usual quorum, but only until that has been met once.
             Ordering::Equal => (voters.min(floor), joining),
             Ordering::Greater => (voters, joining),
         }
     }
+}
+
+#[test]
+fn the_crates_of_a_move_get_no_vote_from_an_upgrade_until_they_have_come() {
+    use crate::Role::{Relay, Rover};
+    let mut epoch = Epoch::first(1, &[&[Rover][..], &[Relay; 31]].concat(), 1);
+    let joined = |id| super::Membership {
+        since: u32::from(id > 14),
+        ..Default::default()
+    };
+    epoch.fixed = (1..32).map(|id| (id, joined(id))).collect();
+    let draft = |run, base: Option<Header>, relays: StationId, rovers: StationId| {
+        let snapshot = base.map(|it| epoch.version(&it));
+        let entrant = |id| Entrant {
+            id,
+            snapshot,
+            has_committed: run > 0,
+            disk: Disk::Sound,
+        };
+        let [fixed, rovers] = &[1..1 + relays, 0..rovers].map(|it| Vec::from_iter(it.map(entrant)));
+        epoch.draft(run, base.as_ref(), Entrants { fixed, rovers })
+    };
+    assert_eq!(draft(0, None, 14, 0), None);
+    let first = draft(0, None, 14, 1);
+    assert_eq!(
+        draft(1, first, 8, 0).map(|it| (it.voters.quorum, it.joining)),
+        Some((8, None))
+    );
+    let joint = draft(1, first, 31, 0);
+    assert_eq!(draft(2, joint, 17, 0).unwrap().voters, epoch.electorate());
 }

@@ -45,7 +45,10 @@ impl Epoch {
         // The voters of an epoch that the fleet has left can no longer get the vote.
         let reached = committed.map_or(0, |it| it.epoch);
         earlier.retain(|it| it.rank() > self.floor.rank() && it.epoch >= reached);
-        for &voters in [self.floor].iter().chain(&earlier) {
+        let first_fixed = seen.filter(|it| {
+            it.is_fixed && !self.floor.is_fixed && reached >= floor.epoch && !self.fixed.is_empty()
+        });
+        for &voters in [self.floor].iter().chain(&earlier).chain(&first_fixed) {
             if let margin @ ..0 = self.margin(voters, 0..self.rovers.len() as StationId) {
                 let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
                 return Err(TooFewLeft { epoch, lacking });
