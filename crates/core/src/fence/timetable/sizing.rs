@@ -69,6 +69,8 @@ pub(crate) struct Budget {
     /// The slots of each block, and those of the gather in which rows go first.
     pub(super) blobs: usize,
     pub(super) rows: usize,
+    /// Those of its first play in which a relay's snapshot is repeated near the root, and in which it may go at all.
+    pub fetch: [usize; 2],
     pub(super) gather: usize,
     pub(super) pool: usize,
     pub(super) delivery: usize,
@@ -200,14 +202,14 @@ impl Sizing {
             (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
-        // A snapshot that the acceptors lack goes in place of the rows, if those have a second play.
-        let load_frames = match load.crosses_twice {
-            true => (frames + inward).max(replica),
-            false => frames + inward.max(replica),
-        };
+        // A snapshot that the acceptors lack goes first. The rows then have their second play, or what follows.
+        let fetch = self.inward(replica);
+        let after_fetch = self.crossing(frames) * usize::from(!load.crosses_twice);
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on =
             self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
+        let gather = (self.inward(frames + inward).max(fetch + after_fetch))
+            .max(shape.first_turns() + handing_on);
         Some(Budget {
             piece_len,
             inward,
@@ -217,9 +219,8 @@ impl Sizing {
             frames,
             blobs: self.poll_slots(turns),
             rows: self.inward(frames),
-            gather: self
-                .inward(load_frames)
-                .max(shape.first_turns() + handing_on),
+            gather,
+            fetch: [fetch, gather - after_fetch],
             pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
             delivery: self.crossing(outward + 2),
         })

@@ -124,20 +124,32 @@ impl Gathering {
         self.blobs.hear(frame.blob, Some(way), true);
     }
 
-    /// The sum of a blob that has this turn. Relays' go first, so that rovers cannot hold them up.
+    /// The sum of a blob that has this turn. Relays' go first in the turns that are open to them, so that rovers
+    /// cannot hold them up. Those follow from the timetable, and leave the rows their time.
     fn blob(&self, route: Route, offset: usize) -> Option<BlobShare> {
         let (turn, draw, block) = (route.turn(offset), route.draw(offset), route.block);
         let is_late = block.stage == Stage::Pool
             || block.stage == Stage::Gather && route.rows_have_passed(offset);
         let (onward, is_spare) = (way(route, turn.front), is_late && draw % 2 == 0);
         let due = |lane, way| self.blobs.due(&[lane], way, mix(draw, 0));
-        let of_relays = |lane, repeats: bool| {
-            let mut ways = [Way::Around, onward].into_iter();
-            let way = ways.find(|&it| self.blobs.has_news(lane, it));
-            due(lane, way.or(repeats.then_some(Way::Around))?)
+        let news = |lane, way| self.blobs.has_news(lane, way).then(|| due(lane, way))?;
+        let of_relays = || {
+            // A listener's first turns may be all that its rows have.
+            (block.stage == Stage::Gather && turn.front < u16::MAX).then_some(())?;
+            let fetch = route.context.timetable.budget().fetch;
+            let [repeats, fetches] = fetch.map(|end| block.nth == 0 && offset < end);
+            let replica = || {
+                let news = news(Lane::Replica, Way::Around).or_else(|| news(Lane::Replica, onward));
+                // Nobody is nearer the root to make up for a frame that the acceptors have lost.
+                news.or_else(|| {
+                    (repeats && turn.is_central).then(|| due(Lane::Replica, Way::Around))?
+                })
+            };
+            (fetches.then(replica).flatten())
+                .or_else(|| news(Lane::News, Way::Around))
+                .or_else(|| (is_late || draw % 2 == 0).then(|| news(Lane::News, onward))?)
+                .or_else(|| is_spare.then(|| due(Lane::News, Way::Around))?)
         };
-        // Nobody is nearer the root to make up for a frame that the acceptors have lost.
-        let is_last_hop = turn.is_central && block.nth == 0 && draw % 3 == 0;
         let of_rovers = || {
             // What nobody else holds goes first, and then what the turn brings nearer the root. Of each, rows
             // go before blobs, for as long as they have their time.
@@ -152,9 +164,7 @@ impl Gathering {
             };
             due(Lane::Rovers, way)
         };
-        (of_relays(Lane::Replica, is_spare || is_last_hop))
-            .or_else(|| of_relays(Lane::News, is_spare))
-            .or_else(of_rovers)
+        of_relays().or_else(of_rovers)
     }
 }
 
