@@ -92,7 +92,7 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
 /// After run 3. Returns a relay of the west, which has a quorum, and a rover of the east.
 fn broken() -> (Fleet, usize, usize) {
     let mut fleet = Fleet::empty();
-    fleet.run("generate canyon --stations 16 --length 1200 --faults 0 --out mesh");
+    fleet.run("generate canyon --stations 16 --length 800 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=1);

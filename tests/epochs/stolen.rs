@@ -104,7 +104,7 @@ fn the_theft_of_a_retired_rover_makes_no_epoch() {
 fn commands_that_overlap_keep_each_other_s_changes() {
     let fleet = in_the_field();
     let run = thread::scope(|scope| {
-        let change = |line| fleet.change(line);
+        let change = |line| fleet.run(&format!("fleet {line} {VIA}"));
         let lines = ["stolen fleet 3", "retire fleet 4 --wait", "stolen fleet 5"];
         let commands = lines.map(|it| scope.spawn(move || change(it)));
         fleet.play_until(2..40, |_| {
