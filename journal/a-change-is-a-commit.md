@@ -20,7 +20,7 @@ Relays now vote, so a commit shows nothing of the rovers and needs none. [The ru
 | Must every later proposal name the same command? | Always, as the model has. Or until it cannot have committed | The second. A snapshot can outlive every holder of its command, in an acceptor's memory, and no run would commit again. The header has the run that first named it, and a sound quorum with older snapshots drops it |
 | How does gossip show who holds it? | The courier's roll. No sign at all. A bit in the entry | The bit, as a reserved lag, so no frame grows. The roll takes many runs. With no sign, a command that most cannot open would stop the census. Neither was built |
 | Is shut-out hardware a member of the run that commits? | No, as the model has. Or only no voter | No voter. Relays know rovers by alias alone, and a rover that stayed out of its own accord would lose its last inputs at a `replace` |
-| When does a part that missed the commit leave? | At once. When it has heard the epoch delivered. When most of it hold it | The last, which the preface shows to all in one run. A long epoch is whole near its source first, and those that left would take the rest's source away |
+| When does a part that missed the commit leave? | At once. When it has heard the epoch delivered. When most of it hold it | At once if the part spans one reach, after one run for a short epoch, and by the last for a long one, which is whole near its source first. The last alone was built first, and cost a small fence a second run after a heal, in season 1003 |
 | Does a rover pass on what it has heard? | Yes, as before. Or only what the operator gave it | The second. One that walked across a break would start a new timetable there |
 | Does a theft wait for a change that is due with the same run? | It did, for four runs in all | It goes ahead, and the other is dropped. That is the price of three |
 | How is the vote forced? | Replace every missing relay. Take their votes, under a number that no epoch has, so that they return by a joint step. Choose the voters, with no old quorum | The last. It reuses `fleet voters`, keeps the fence and the timetable, and nothing returns unasked |

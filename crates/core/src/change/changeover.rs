@@ -38,6 +38,8 @@ pub struct Changeover {
     blob: Vec<u8>,
     /// The last run that it plays in this epoch, though the next is committed and due.
     stays_through: Option<Run>,
+    /// Whether its last run has brought it an epoch that is committed.
+    was_told: bool,
     /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
     awaits_epoch: bool,
     /// Whether the operator has given the pending epoch to this very station.
@@ -86,6 +88,7 @@ impl Changeover {
             courier,
             blob: Vec::new(),
             stays_through: None,
+            was_told: false,
             awaits_epoch: false,
             is_handed: false,
             is_only_vouched: false,
@@ -250,6 +253,7 @@ impl Changeover {
     pub fn end_run(&mut self, node: &Node) {
         let (run, report) = (node.keys().run(), node.last_report());
         self.contact.end_run(&self.fleet, self.id, run, report);
+        self.was_told = false;
         let blob = &self.blob[self
             .blob
             .len()
@@ -277,6 +281,10 @@ impl Changeover {
         let is_over = self.is_between_runs(node);
         let pieces = self.courier.as_mut().and_then(|it| it.take_pieces(is_over));
         let whole = is_over.then(|| node.take_announcements());
+        self.was_told |= whole
+            .iter()
+            .flatten()
+            .any(|it| it.first() == Some(&COMMITTED));
         let whole = whole.into_iter().flatten().map(Heard::Whole);
         whole.chain(pieces.map(Heard::Pieces)).collect()
     }
@@ -321,7 +329,8 @@ impl Changeover {
     }
 
     /// Takes the pending epoch as committed. A station that left its part of a fence at once would move the
-    /// border by one hop a run. So it stays until most of them have it too, and they leave together.
+    /// border by one hop a run. So it tells them first. A short epoch reaches all in one run. A long one is
+    /// whole near its source first, so all stay until most have it.
     fn commit(&mut self) {
         let is_news = |it: &&mut Pending| it.standing == Standing::Offered;
         if let Some(pending) = self.holdings.pending.as_mut().filter(is_news) {
@@ -330,12 +339,16 @@ impl Changeover {
                 && self.blob.len() > 1
                 && pending.has_keys
                 && !self.is_only_vouched;
-            let runs = Allowance::of(&self.fleet, self.blob.len() as u16).runs + self.fleet.rest();
-            self.stays_through = self
-                .contact
-                .last_ended
-                .filter(|_| tells)
-                .map(|it| it + runs);
+            let (rest, runs) = (
+                self.fleet.rest(),
+                Allowance::of(&self.fleet, self.blob.len() as u16),
+            );
+            let runs = match runs.alone {
+                1 => rest * Run::from(!self.was_told),
+                _ => runs.runs + rest,
+            };
+            let last = self.contact.last_ended.filter(|_| tells && runs > 0);
+            self.stays_through = last.map(|it| it + runs);
         }
     }
 

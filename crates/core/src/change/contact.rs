@@ -14,7 +14,7 @@ const PERIODS_TO_SEARCH_ON: Run = 7;
 pub(super) struct Contact {
     /// The last run whose deadline the station has passed.
     pub last_ended: Option<Run>,
-    /// Whether it is a fixed station, and played that run with others, but with no proposal.
+    /// Whether it is a fixed station, and played that run with no proposal, and with others beyond its reach.
     pub is_in_stalled_part: bool,
     /// The runs in a row in which it might have been left behind, since it last heard of fewer stations.
     runs_apart: u64,
@@ -31,16 +31,18 @@ impl Contact {
         if before == Some(run) || before.is_none() && report.is_none() || !fleet.plays(run) {
             return;
         }
+        let near = report.and_then(|it| Near::of(fleet, id, it));
         let stall = report.map_or(Some(Stall::NoRollCall), |it| it.stall);
         // Those that have just left may have found a later epoch, and now send its beacon.
         let company = report.and_then(|it| company_in(fleet, it)).unwrap_or(0);
         if company < core::mem::replace(&mut self.company, company) {
             self.runs_apart = 0;
         }
-        let is_apart = stall.is_some() && report.is_none_or(|it| is_at_an_edge(fleet, id, it));
+        // Scattered failures seldom take a quarter of those in a fixed station's reach. No other knows who is near.
+        let is_apart =
+            stall.is_some() && near.is_none_or(|it| 4 * it.unheard >= it.heard + it.unheard);
         self.runs_apart = (self.runs_apart + 1) * u64::from(is_apart);
-        self.is_in_stalled_part = fleet.index_of(id).is_some()
-            && company > 1
+        self.is_in_stalled_part = near.is_some_and(|it| company > it.heard)
             && stall.is_some_and(|it| it != Stall::TooFewVotes);
     }
 
@@ -61,17 +63,23 @@ fn company_in(fleet: &Fleet, report: &RunReport) -> Option<usize> {
     }
 }
 
-/// Whether a station could be within reach of another part. A fixed station is if a quarter of those in its
-/// reach are unheard, which scattered failures seldom make. No other knows who is near.
-fn is_at_an_edge(fleet: &Fleet, id: StationId, report: &RunReport) -> bool {
-    let (Some(layout), Some(own), Some(down)) =
-        (fleet.fence(), fleet.index_of(id), &report.relays_down)
-    else {
-        return true;
-    };
-    let fence = layout.fence();
-    let place = fence.stations[usize::from(own)].place();
-    let near =
-        (fence.stations.iter()).filter(|it| it.place().distance(place) <= fence.design.reach_m);
-    4 * near.clone().filter(|it| down.contains(&it.id)).count() >= near.count()
+/// The fixed stations in the reach of one, as a run has found them.
+#[derive(Clone, Copy)]
+struct Near {
+    heard: usize,
+    unheard: usize,
+}
+
+impl Near {
+    fn of(fleet: &Fleet, id: StationId, report: &RunReport) -> Option<Self> {
+        let (fence, down) = (fleet.fence()?.fence(), report.relays_down.as_ref()?);
+        let place = fence.stations[usize::from(fleet.index_of(id)?)].place();
+        let near =
+            (fence.stations.iter()).filter(|it| it.place().distance(place) <= fence.design.reach_m);
+        let unheard = near.clone().filter(|it| down.contains(&it.id)).count();
+        Some(Near {
+            heard: near.count() - unheard,
+            unheard,
+        })
+    }
 }

@@ -85,6 +85,7 @@ fn no_rover_bears_on_what_a_fence_sends_through_a_change_a_break_and_a_heal() {
 #[test]
 fn a_long_fence_meets_as_soon_as_a_short_one() {
     let [short, long] = [4_000.0, 30_000.0].map(|it| break_and_heal(it, &[], false).1);
+    println!("{short} and {long} runs");
     assert!(short > 0 && long <= short + 1, "{short} and {long} runs");
 }
 
