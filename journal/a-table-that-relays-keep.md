@@ -31,7 +31,7 @@ These are from `cargo test -p quiet-mesh-core --lib tests_of_sealing -- --nocapt
 |---|---|
 | All on | 6,586 |
 | Two shifts and a night | 6,932 |
-| Each on its own hours, with the fence off for 700 runs in each 800 | Full, with 676 salts kept |
+| Each on its own hours, with the fence off for 700 runs in each 800 | Full, with 631 salts kept |
 
 | Change | Its own gain |
 |---|---|

@@ -226,14 +226,17 @@ impl Snapshot {
         now.saturating_sub(run + self.idle_since(run))
     }
 
-    /// Notes that no run had members `after` one, and up to the run that the next such `follows`.
-    pub(super) fn note_idle(&mut self, fleet: &Fleet, after: Option<Run>, follows: Option<Run>) {
-        let mut stretches = self.idle().to_vec();
-        let new = after
-            .zip(follows)
-            .filter(|it| it.0 < it.1 && bid_field(fleet).is_some());
-        stretches.retain(|it| self.age(it.0) <= AWAITED_RUNS + 1 + new.map_or(0, |it| it.1 - it.0));
-        stretches.extend(new.map(|(after, follows)| (after, follows - after)));
+    /// Takes, for some runs with members, the last such before each and the run that it follows. Those between had none.
+    pub(super) fn note_idle(
+        &mut self,
+        fleet: &Fleet,
+        runs: impl Iterator<Item = (Option<Run>, Option<Run>)>,
+    ) {
+        let new = runs.filter_map(|(after, follows)| Some((after?, follows?.checked_sub(after?)?)));
+        let new = Vec::from_iter(new.filter(|it| it.1 > 0 && bid_field(fleet).is_some()));
+        let (mut stretches, idle) = (self.idle().to_vec(), new.iter().map(|it| it.1).sum::<Run>());
+        stretches.retain(|it| self.age(it.0) <= AWAITED_RUNS + 1 + idle);
+        stretches.extend(new);
         stretches.sort_by_key(|it| Reverse(it.1));
         stretches.truncate(MAX_IDLE);
         (self.dispatches).retain(|it| !matches!(it.stage, Stage::Idle(_)));

@@ -77,7 +77,7 @@ impl Proposal {
         let mut snapshot = base.laid(fleet, head, &entries, |id| fleet.joined(id));
         if snapshot.last_counted() == Some(run) {
             let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
-            snapshot.note_idle(fleet, base.last_counted(), base.run());
+            snapshot.note_idle(fleet, [(base.last_counted(), base.run())].into_iter());
             snapshot.confirm(fleet, base.last_counted(), &standings);
         }
         let bundles = bundles(fleet, &snapshot, papers);

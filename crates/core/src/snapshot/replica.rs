@@ -7,6 +7,7 @@ use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
 use super::entry::Standing;
+use super::rows::Row;
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, mark_of, tells_joining};
 use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
@@ -170,7 +171,7 @@ impl Replica {
                 (bytes.len() <= room && !is_crowded, is_crowded, bytes)
             };
             let (mut fits, mut is_crowded, mut bytes) = with_salts_of(Salt::BITS);
-            if !fits {
+            if !fits && (cut.entries.iter()).any(|it| base.rows.run(it.0).is_none()) {
                 (fits, is_crowded, bytes) = with_salts_of(cut.least_salt_bits);
                 let longer = (cut.least_salt_bits + 1..Salt::BITS).filter(|_| fits).rev();
                 bytes = (longer.map(with_salts_of).find(|it| it.0)).map_or(bytes, |it| it.2);
@@ -237,15 +238,14 @@ impl Replica {
         let mut snapshot = base.laid(&self.sealed, head, &entries, joined);
         let claimants = entries.iter().filter(|it| it.1.claim.is_some());
         snapshot.rows.mark_salts(claimants.map(|it| it.0));
-        let is_known = |&alias: &StationId| {
-            let row = snapshot.row(alias);
-            (row.claimed, row.claim_salt) == (None, 0)
-        };
-        let absent = snapshot
-            .ids()
-            .filter(is_known)
-            .filter(|it| entries.binary_search_by_key(it, |it| it.0).is_err());
-        snapshot.forget_owners_salts(cut.salts, &entries, absent.collect());
+        if cut.salts < self.fleet.class().rovers() {
+            let is_known = |row: Row| (row.claimed, row.claim_salt) == (None, 0);
+            let is_absent = |it: &_| entries.binary_search_by_key(it, |it| it.0).is_err();
+            let absent = snapshot
+                .ids()
+                .filter(|it| is_absent(it) && is_known(snapshot.row(*it)));
+            snapshot.forget_owners_salts(cut.salts, &entries, absent.collect());
+        }
         (0..cut.halvings).for_each(|_| _ = snapshot.halve_lists());
 
         let header = *snapshot.header().expect("a proposal has a run");

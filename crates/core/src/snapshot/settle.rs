@@ -112,9 +112,8 @@ impl Snapshot {
         if let Some(run) = arrears.forgotten.filter(|_| bid_field(fleet).is_some()) {
             self.forget_orders_of(run);
         }
-        for it in arrears.earlier.iter().map(|it| &it.0).chain(&arrears.own) {
-            self.note_idle(fleet, it.after, it.follows);
-        }
+        let steps = arrears.earlier.iter().map(|it| &it.0).chain(&arrears.own);
+        self.note_idle(fleet, steps.map(|it| (it.after, it.follows)));
         for (receipts, owed) in &arrears.earlier {
             begin(self, owed.season, Some(receipts));
             let rows = self.rows.clone();

@@ -66,21 +66,29 @@ pub(crate) fn read(bits: &mut BitReader<'_>, len: usize) -> Result<Vec<u32>, Mal
 /// Writes each number as its rank among the commonest, if that is shorter. Rovers that work in shifts have few
 /// different ages, but great ones. It takes one bit more than [`max_len`] at most.
 pub(crate) fn write_ranked(bits: &mut BitWriter<'_>, numbers: &[u32]) {
-    let mut counts = BTreeMap::<u32, usize>::new();
-    (numbers.iter()).for_each(|&it| *counts.entry(it).or_default() += 1);
-    let mut ranked = Vec::from_iter(counts.keys().copied());
-    ranked.sort_by_key(|it| Reverse(counts[it]));
-    (0..)
-        .zip(&ranked)
-        .for_each(|(rank, &it)| _ = counts.insert(it, rank));
-    let ranks = Vec::from_iter(numbers.iter().map(|it| counts[it] as u32));
+    let mut sorted = numbers.to_vec();
+    sorted.sort_unstable();
+    let mut counts = Vec::from_iter(
+        sorted
+            .chunk_by(u32::eq)
+            .map(|it| (Reverse(it.len()), it[0])),
+    );
+    let common = counts.iter().min().map_or(0, |it| it.1);
+    // Salts and sealed values gain nothing, and a draft is in a hurry.
+    if counts.len() < 2 || 2 * counts.len() > numbers.len() {
+        bits.put(0, 1);
+        return write_around(bits, numbers, common);
+    }
+    counts.sort_unstable();
+    let ranked = Vec::from_iter(counts.iter().map(|it| it.1));
+    let rank_of = BTreeMap::from_iter(ranked.iter().zip(0..));
+    let ranks = Vec::from_iter(numbers.iter().map(|it| rank_of[it]));
     let len = |numbers: &[u32], common| {
         let mut bytes = vec![0; max_len(numbers.len())];
         let mut bits = BitWriter::new(&mut bytes);
         write_around(&mut bits, numbers, common);
         8 * max_len(numbers.len()) - bits.room()
     };
-    let common = ranked.first().copied().unwrap_or(0);
     let is_ranked = u16::BITS as usize + len(&ranked, 0) + len(&ranks, 0) < len(numbers, common);
     bits.put(is_ranked.into(), 1);
     if !is_ranked {

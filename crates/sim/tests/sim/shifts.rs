@@ -176,7 +176,7 @@ fn a_shift_is_counted_at_once_after_a_week_with_two_thefts() {
 }
 
 #[test]
-fn a_receipt_waits_out_a_night_of_any_length() {
+fn a_receipt_waits_out_several_nights() {
     let mut crew = Crew::new(12, 1_000.0, "census orders");
     let run = crew.sim.time().next_run();
     let sent = Order {
@@ -185,11 +185,13 @@ fn a_receipt_waits_out_a_night_of_any_length() {
     };
     crew.sim.order(0, sent).unwrap();
     crew.work(0..12, 1);
-    crew.night(100);
-    crew.work(0..4, 20);
+    for on in [0..4, 8..12, 0..4] {
+        crew.night(40);
+        crew.work(on, 7);
+    }
     assert_eq!(fate(&crew.sim, 0, "a"), Some(OrderFate::Carried(run)));
     crew.work(6..8, 1);
-    crew.night(100);
+    crew.night(40);
     crew.work(0..1, 1);
     assert_eq!(fate(&crew.sim, 0, "a"), delivered(run, 0));
 }
