@@ -74,8 +74,13 @@ fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
     let sound = json!(["votes", true, false, false]);
     assert_eq!(standing(&fleet), sound);
     fleet.stop(relay..relay + 1);
-    folder.wipe().unwrap();
-    fleet.start_station(relay);
+    // As a crew puts a backup of the store on a new card. The second start must still know.
+    let backup = fleet.dir().join("backup");
+    (folder
+        .back_up(&backup)
+        .and_then(|()| folder.roll_back(&backup)))
+    .unwrap();
+    (0..2).for_each(|_| fleet.restart(relay));
     assert_eq!(standing(&fleet), json!(["behind", false, true, true]));
     // From now on every run needs it.
     let quorum = fleet.status(0)["quorum"].as_u64().unwrap() as usize;

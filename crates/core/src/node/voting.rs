@@ -75,7 +75,10 @@ impl Node {
             self.last_header
         })?;
         if self.fleet.index_of(self.id).is_some() {
-            self.account.voter.note_loss(&mut self.account.saver);
+            let replica = self.carrier.as_ref().and_then(|it| it.replica());
+            self.account
+                .voter
+                .note_loss(replica, &mut self.account.saver);
         }
         Ok(())
     }

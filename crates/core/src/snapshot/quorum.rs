@@ -36,7 +36,7 @@ impl Snapshot {
             // A row holds the count of a run in 32 bits.
             return Err(WhyNot::TooLong);
         }
-        let rovers = &entrants(fleet, entries);
+        let rovers = &self.witnesses(fleet, entries);
         let Some(header) = (fleet.link()).draft(run, self.header(), Entrants { fixed, rovers })
         else {
             return Err(self.why_not(fleet, run, Entrants { fixed, rovers }));
@@ -56,8 +56,20 @@ impl Snapshot {
         entries: &[(StationId, Entry)],
         fixed: &[Entrant],
     ) -> bool {
-        let rovers = &entrants(fleet, entries);
+        let rovers = &self.witnesses(fleet, entries);
         (fleet.link()).takes_from_rovers(run, self.header(), Entrants { fixed, rovers })
+    }
+
+    /// On a fence any commit since this snapshot shows that, though the rover has heard a proposal after it.
+    fn witnesses(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
+        let mut entries = entries.to_vec();
+        for (_, it) in entries
+            .iter_mut()
+            .filter(|it| fleet.fence().is_some() && it.1.committed > self.run())
+        {
+            it.committed = it.snapshot.map(|it| it.run);
+        }
+        entrants(fleet, &entries)
     }
 
     fn why_not(&self, fleet: &Fleet, run: Run, all: Entrants) -> WhyNot {

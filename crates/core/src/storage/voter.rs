@@ -1,7 +1,7 @@
 //! What a fixed station saves before it votes, and what it knows of its disk.
 //!
-//! [`Record::Replica`] is part of the log, and no vote is cast until both copies of that have it. So
-//! whichever copy a start takes has the station's last vote, and only one that finds neither is behind.
+//! [`Record::Replica`] is part of the log, and no vote is cast until both copies of that have it. So the
+//! copy beside the identity has the station's last vote. A start that takes any other, or finds none, is behind.
 
 use alloc::vec::Vec;
 
@@ -17,12 +17,13 @@ use crate::{Record, Run, Store, StoreError, Write};
 enum Kept {
     /// The station has never voted.
     Blank,
-    /// It has lost what it voted for, which was in no later epoch than this, and before this run.
-    Behind(Loss),
+    /// It may have lost votes, and has this proposal, or no bytes. With no bound they may be as late as its next start.
+    Behind(Option<Loss>, Vec<u8>),
     /// A sealed proposal. Each has the same length, so the time of its save shows nothing of the rovers.
     Held(Vec<u8>),
 }
 
+/// Votes that are lost were in no later epoch than this, and before this run.
 pub(crate) type Loss = (u32, Run);
 
 #[derive(Clone, Default, Hash)]
@@ -47,6 +48,16 @@ pub fn first_replica(store: &dyn Store) -> Result<Write, StoreError> {
     ))
 }
 
+/// What a start adds to the log that it has `taken`, unless the copy `beside` the identity has the same replica.
+pub fn doubt_replica(taken: &dyn Store, beside: &dyn Store) -> Result<Write, StoreError> {
+    let bytes = match load(taken, Record::Replica)? {
+        _ if taken.get(Record::Replica)? == beside.get(Record::Replica)? => return Ok(Vec::new()),
+        Some(Kept::Held(bytes) | Kept::Behind(_, bytes)) => bytes,
+        Some(Kept::Blank) | None => Vec::new(),
+    };
+    Ok(vec![encode(Record::Replica, &Kept::Behind(None, bytes))])
+}
+
 impl Voter {
     /// Has the carrier `hold` what the store has. If that is gone, so are its votes `until` this start.
     pub fn load(
@@ -58,7 +69,10 @@ impl Voter {
         match load(store, Record::Replica)? {
             None => voter.behind = has_run.then_some(until),
             Some(Kept::Blank) => {}
-            Some(Kept::Behind(earlier)) => voter.behind = Some(earlier),
+            Some(Kept::Behind(earlier, bytes)) => {
+                voter.behind = earlier.or(Some(until));
+                voter.note_held(hold(&bytes), until);
+            }
             Some(Kept::Held(bytes)) => voter.note_held(hold(&bytes), until),
         }
         Ok(voter)
@@ -73,9 +87,10 @@ impl Voter {
     }
 
     /// Has later starts know since when it is behind, though their keys have moved on.
-    pub fn note_loss(&self, saver: &mut Saver) {
-        if let Some(until) = self.behind.filter(|_| self.newest.is_none()) {
-            saver.save_record_later(encode(Record::Replica, &Kept::Behind(until)));
+    pub fn note_loss(&self, replica: Option<Vec<u8>>, saver: &mut Saver) {
+        if self.behind.is_some() {
+            let kept = Kept::Behind(self.behind, replica.unwrap_or_default());
+            saver.save_record_later(encode(Record::Replica, &kept));
         }
     }
 

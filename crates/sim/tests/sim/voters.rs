@@ -107,6 +107,29 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
 }
 
 #[test]
+fn a_backup_of_the_store_does_not_pass_for_the_last_vote_of_a_wiped_relay() {
+    for has_started in [false, true] {
+        let (mut sim, relays) = fence();
+        let backups = Vec::from_iter(relays.iter().map(|&id| sim[id].store.clone()));
+        shift(&mut sim, 0..1);
+        add(&mut sim, 0, 5);
+        assert_eq!(census(&mut sim), Some([1, 1_005]));
+        shift(&mut sim, 1..ROVERS);
+        each(&mut sim, &relays, wipe);
+        if has_started {
+            sim.step(&mut ());
+        }
+        for (&id, mut backup) in relays.iter().zip(backups) {
+            backup.take_log(&sim[id].store.log());
+            restart_with(&mut sim, id, backup);
+        }
+        assert_eq!([census(&mut sim), census(&mut sim)], [None; 2]);
+        shift(&mut sim, 0..ROVERS);
+        assert_eq!(census(&mut sim), Some([12, 1_005]));
+    }
+}
+
+#[test]
 fn stores_that_are_lost_beside_their_second_copies_cost_no_run_even_at_night() {
     let (mut sim, relays) = fence();
     shift(&mut sim, 0..0);

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
-use quiet_mesh_core::layout::{Lineage, Log, list_passed_over};
-use quiet_mesh_core::{Fleet, Record, Store, StoreError, Write};
+use quiet_mesh_core::layout::{Lineage, Log, doubt_replica, list_passed_over};
+use quiet_mesh_core::{Fleet, MemoryStore, Record, Store, StoreError, Write};
 use quiet_mesh_upgrade::{Files, SNAPSHOT, convert, convert_snapshot, is_older_store};
 
 use super::frame::{Frame, Key, PAGE, synced_by};
@@ -127,13 +127,14 @@ impl DiskStore {
             }
             false => Err(fault),
         });
-        if let Found::Frames(log) = found? {
+        let found = found?;
+        if let Found::Frames(log) = &found {
             if log.get(OWNER).map_err(of_log)? != view.store.get(OWNER)? {
                 return Err(StoreError::Foreign(
                     "another fleet than identity/own-entry".into(),
                 ));
             }
-            let [own, copy] = [&*log, &view.store].map(|it| it.get(Record::Log.key()));
+            let [own, copy] = [&**log, &view.store].map(|it| it.get(Record::Log.key()));
             let (own, copy) = (own.map_err(of_log)?, copy?);
             let lineage = |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head);
             let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
@@ -165,6 +166,15 @@ impl DiskStore {
                 }
             }
             forget_folios(&*log.file);
+        }
+        let taken = view.segment(Record::Replica.key().0);
+        let doubt = match &found {
+            Found::Frames(log) => doubt_replica(taken, &**log)?,
+            _ => doubt_replica(taken, &MemoryStore::default())?,
+        };
+        if !doubt.is_empty() {
+            view.log = Some(view.log_with(&doubt)?.into());
+            (writer.store.tip, store_file.tip) = (None, None);
         }
         store_file.tip.take_if(|_| damage.is_some());
         writer.log = Some(store_file);
@@ -232,8 +242,15 @@ fn find_store(volume: impl Volume) -> Result<(StoreFile, Found), Fault> {
 /// A damaged log counts as far as it is sound, as an old one would, but only beside a store that has a
 /// copy. So this also tells of any damage.
 fn find_log(volume: impl Volume) -> (StoreFile, Result<Found, Fault>, Option<Fault>) {
-    let is_compared =
-        |kind| [OWNER, Record::Log.key(), Record::Snapshot.key()].contains(&(kind, 0));
+    let is_compared = |kind| {
+        [
+            OWNER,
+            Record::Log.key(),
+            Record::Snapshot.key(),
+            Record::Replica.key(),
+        ]
+        .contains(&(kind, 0))
+    };
     let mut store_file = StoreFile::new(volume);
     let found = find(&mut store_file, is_compared);
     let damaged_at = match &found {
