@@ -453,7 +453,7 @@ impl Account {
         self.committed = Some(run);
         let is_idle = bid_field(&self.fleet).is_some() && proposal.leaves_orders_room();
         self.idle_run = (is_idle || row.name.run != Some(run)).then_some(run);
-        if decided.decision.is_some() {
+        if decided.decision.is_some() && self.snapshot.last_counted() == Some(run) {
             self.memos = decided.memos;
         }
         Sight {

@@ -63,7 +63,7 @@ pub trait Algorithm: Send + Sync {
     fn evaluate(&self, members: &[Member<'_>]) -> Value;
 
     /// What `station` enters in the [`FieldKind::Memo`] field named `field`, given this algorithm's
-    /// result in the latest run that it committed. It is 0 after a restart.
+    /// result in the latest run with members that it committed. It is 0 after a restart.
     fn memo(&self, field: &str, station: StationId, run: Run, result: &Value) -> u32 {
         let _ = (field, station, run, result);
         0

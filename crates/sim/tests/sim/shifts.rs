@@ -239,3 +239,15 @@ fn receipts_for_orders_to_all_add_up_over_shifts_that_are_each_too_few() {
         );
     }
 }
+
+#[test]
+fn a_coordinator_sits_through_a_run_that_it_commits_and_that_counts_nobody() {
+    let mut crew = Crew::new(12, 1_000.0, "census");
+    set(&mut crew.sim, 2, "priority", 89);
+    assert_eq!(crew.work(2..4, 2)["coordinator"], 2);
+    cut_off(&mut crew.sim, 2..4);
+    crate::fence::play_until(&mut crew.sim, quiet_mesh_core::PhaseKind::Spread);
+    assert_eq!(play(&mut crew.sim)["count"], 0);
+    set(&mut crew.sim, 3, "priority", 117);
+    assert_eq!(crew.work(2..4, 1)["coordinator"], 2);
+}
