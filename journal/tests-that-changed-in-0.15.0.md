@@ -43,6 +43,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |
 | `an_order_that_only_its_sender_committed_…` | An order to one rover is delivered by run 0, not 2 | It asserts that the rover has learned run 0, and still that run 2 repeats the order |
 | `under_random_faults_no_run_is_undone_…`, again | One more run may carry an order after the run that `delivered` names | That is the run whose late receipts deliver it. Only holders of the named run or an earlier one count. It is looser by that one run |
+| `replays::a_listeners_draws_never_sound_twice`, and the two of pledges | The first plays from slot 0 to the offers, since a relay now saves in a run and will not play what comes before that again. The others have five pledges, since the poll's five are gone | The same draws are compared, and every pledge is asked for |
 | `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |
 | A season's bare MQTT client | Its repeats carry the date or the `given`, as the manual says, and it repeats an `unknown` that is not final | The judge is unchanged. `test_a_bare_key_counts_once_…` has the repeats with no date |
@@ -93,7 +94,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_resting_fleet_is_silent_…` | A rest's numbers have no record | It also asserts the export and the counter |
 | The judge of `search --changes`, and its known issue with no fence | Every epoch needs a decided run and a quorum of holders. The known issue is a plain sweep | Four fifths of the fence no longer pass, and operators now use stations that are cut off too |
 | `search/tests/voting` | It calls `Epoch::draft`, and each control misleads that. An old store beside its second file loses nothing now, and the roster has one rover that never comes | Every control still gives its breach. One more case has every rover |
-| `a_station_names_the_relay_to_mend_…` | Its runs abort for want of relays, since ten missing rovers stop none | It asserts the same three fields, and the same alarm |
+| `a_station_names_the_relay_to_mend_…` | Its runs abort for want of relays, since ten missing rovers stop none | The relays that are left hear four of its rovers. It asserts the same three fields, and the same alarm |
 | `a_power_cut_at_any_step_of_a_changeover_…` | `identity` has one more file, which is empty | It still lists every file |
 
 ## The second reading

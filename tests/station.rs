@@ -300,7 +300,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
-    // Six rovers are left, and ten of the twenty relays.
+    // Six rovers are left, and ten of the twenty relays, which reach four of them.
     stations.retain(|&id, _| id < 6 || (16..26).contains(&id));
     let abort = &play_through(dir, 5)["abort"];
     let told = [
@@ -310,7 +310,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     ];
     assert_eq!(
         json!(told),
-        json!(["too-few-relays", 6, stations.len() - 6])
+        json!(["too-few-relays", 4, stations.len() - 6])
     );
     dir.says(
         "status fleet/station-1",

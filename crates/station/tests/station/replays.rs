@@ -84,7 +84,7 @@ fn fenced() -> (Roster, StationId) {
 }
 
 /// Plays run 0 with the relays alone, and gives the slots in which a deaf post beside a listener heard calls:
-/// in the contests, and in the poll.
+/// in the contests, and in the blobs.
 fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
     let _ = fs::remove_dir_all(site.path("air"));
     site.air = Some(Air::over(
@@ -92,10 +92,12 @@ fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
         &site.path("air"),
         Clock::Virtual,
     ));
+    // A relay that has kept its disk has no clock until that is back at its last save, as the run starts.
+    site.play_to(0, 0);
     site.start_stations(scenario.ids_of(Role::Relay));
     let timing = site.timing();
     let kind = |&slot: &u64| timing.block_at(slot).unwrap().kind;
-    site.play_to(0, (0..).find(|it| kind(it) == PhaseKind::Count).unwrap());
+    site.play_to(0, (0..).find(|it| kind(it) == PhaseKind::Offers).unwrap());
     site.stations.clear();
     site.air = None;
     [PhaseKind::Contest, PhaseKind::Blobs].map(|phase| {
@@ -158,10 +160,7 @@ fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
             ToStation::Welcome(Clock::Virtual),
             in_run_5((!is_in_time).into()),
         ];
-        assert_eq!(
-            pledges(&timing, script.attach(&start)),
-            [[is_in_time; 5], [true; 5]].concat()
-        );
+        assert_eq!(pledges(&timing, script.attach(&start)), [is_in_time; 5]);
     }
 }
 
@@ -188,7 +187,7 @@ fn nor_does_one_that_catches_up_with_an_epoch_after_its_roll_call() {
         assert_eq!(answers(&mut stream, 1), Some(vec![!is_in_time]));
         rekey(&site, id, &bytes);
         wait_until(|| site.status(id).epoch == 1);
-        assert_eq!(pledges(&timing, stream), [is_in_time; 10]);
+        assert_eq!(pledges(&timing, stream), [is_in_time; 5]);
     }
 }
 
@@ -204,7 +203,7 @@ fn pledges(timing: &Timing, mut stream: UnixStream) -> Vec<bool> {
         let asked = encoded(&[time, ToStation::AskPlan { run, block, place }]);
         stream.write_all(&asked).unwrap();
     }
-    answers(&mut stream, 10).unwrap()
+    answers(&mut stream, 5).unwrap()
 }
 
 #[test]

@@ -178,6 +178,9 @@ impl Keeper {
                 Writer::Claim(other) if other != salt => Some((other, it.last)),
                 _ => None,
             });
+        // A start has a stint for each epoch, and its last names them all.
+        let mut earlier = Vec::from_iter(earlier);
+        earlier.dedup_by_key(|it| it.0);
         let mut basis = Basis {
             is_owner: term.is_some(),
             owned: owned.map_or(0, |it| {
@@ -187,7 +190,7 @@ impl Keeper {
             earlier: Default::default(),
         };
         if committed.is_some() || self.log.is_new {
-            basis.name_earlier(run, earlier);
+            basis.name_earlier(run, earlier.into_iter());
         }
         let runs = RUNS_BETWEEN_GAPS[usize::from(Some(self.log.last_due) > self.log.row.run)];
         let last_gap = self.log.gaps.last().and_then(|it| it.row.run);
