@@ -70,9 +70,9 @@ impl Kind {
     /// The most that a station keeps, besides its own. Holders of results mostly offer the same ones.
     fn most(self) -> usize {
         match self {
-            Kind::Results | Kind::Replica => 1,
+            Kind::Results => 1,
             Kind::Announcement => 8,
-            Kind::Orders | Kind::State | Kind::Snapshot => 4,
+            Kind::Orders | Kind::State | Kind::Snapshot | Kind::Replica => 4,
         }
     }
 }
@@ -244,9 +244,10 @@ impl BlobBuffer {
             .filter(|(label, _)| label.kind == kind);
         let first_late = blobs.enumerate().find(|(nth, (_, it))| {
             pieces += it.blob.pieces();
-            // An announcement has two runs, and must not lose what the first has brought.
-            let is_late =
-                kind != Kind::Announcement && pieces - it.blob.pieces() >= self.budget.inward;
+            // An announcement has two runs, and must not lose what the first has brought. The newest snapshot may
+            // have too few holders to arrive.
+            let is_late = ![Kind::Announcement, Kind::Replica].contains(&kind)
+                && pieces - it.blob.pieces() >= self.budget.inward;
             *nth == kind.most() || is_late
         });
         if let Some((_, (&late, _))) = first_late {

@@ -137,13 +137,12 @@ impl Gathering {
             // A listener's first turns may be all that its rows have.
             (block.stage == Stage::Gather && turn.front < u16::MAX).then_some(())?;
             let fetch = route.context.timetable.budget().fetch;
-            let [repeats, fetches] = fetch.map(|end| block.nth == 0 && offset < end);
+            let [is_first, fetches] = fetch.map(|end| block.nth == 0 && offset < end);
             let replica = || {
                 let news = news(Lane::Replica, Way::Around).or_else(|| news(Lane::Replica, onward));
-                // Nobody is nearer the root to make up for a frame that the acceptors have lost.
-                news.or_else(|| {
-                    (repeats && turn.is_central).then(|| due(Lane::Replica, Way::Around))?
-                })
+                // Frames are lost, and near the root nobody is further on to make up for one.
+                let repeats = is_first && turn.is_central || draw % 2 == 0;
+                news.or_else(|| repeats.then(|| due(Lane::Replica, Way::Around))?)
             };
             (fetches.then(replica).flatten())
                 .or_else(|| news(Lane::News, Way::Around))

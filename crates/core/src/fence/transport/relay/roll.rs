@@ -9,6 +9,7 @@ use super::naming::AcceptorList;
 use crate::Place;
 use crate::fence::access::RelayScheduler;
 use crate::fence::frames::{Holdings, Raise, RollAnswer, Sign, Verdict};
+use crate::fence::timetable::POOLERS;
 use crate::fence::{Index, LinkEstimates};
 
 #[derive(Clone)]
@@ -23,8 +24,7 @@ pub(super) struct Roll {
     steadiness: i32,
 }
 
-/// Of a list's acceptors, the greatest is the proposer that may hold the oldest snapshot.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 struct Held {
     is_senior: bool,
     age: u8,
@@ -187,8 +187,16 @@ impl Roll {
             is_senior: context.carryover.is_senior,
             age: snapshot_age(context),
         };
-        let others = acceptors.iter().filter_map(|it| self.snapshots.get(it));
-        match others.copied().fold(own, Held::max).age {
+        let held = |it: &Sign| {
+            (*it == context.sign)
+                .then_some(own)
+                .or(self.snapshots.get(it).copied())
+        };
+        // A senior has more merit than any other only if it pools its rows.
+        let mut poolers = acceptors.iter().take(POOLERS).filter_map(held);
+        let has_senior = poolers.any(|it| it.is_senior);
+        let likely = (acceptors.iter().filter_map(held)).filter(|it| it.is_senior || !has_senior);
+        match likely.map(|it| it.age).max().unwrap_or(own.age) {
             age if age == own.age => context.carryover.snapshot,
             RollAnswer::OLD => 0,
             age => last_run_s_key(context).saturating_sub(age.into()),
