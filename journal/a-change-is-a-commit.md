@@ -22,7 +22,7 @@ Relays now vote, so a commit shows nothing of the rovers and needs none. [The ru
 | Is shut-out hardware a member of the run that commits? | No, as the model has. Or only no voter | No voter. Relays know rovers by alias alone, and a rover that stayed out of its own accord would lose its last inputs at a `replace` |
 | When does a part that missed the commit leave? | At once. When it has heard the epoch delivered. When most of it hold it | At once if the part spans one reach, after one run for a short epoch, and by the last for a long one, which is whole near its source first. The last alone was built first, and cost a small fence a second run after a heal, in season 1003 |
 | Does a rover pass on what it has heard? | Yes, as before. Or only what the operator gave it | The second. One that walked across a break would start a new timetable there |
-| Does a theft wait for a change that is due with the same run? | It did, for four runs in all | It goes ahead, and the other is dropped. That is the price of three |
+| Does a theft wait for a change that is due with the same run? | It did, for four runs in all | It goes ahead if no other station has that, which is then dropped. Otherwise it still takes four |
 | How is the vote forced? | Replace every missing relay. Take their votes, under a number that no epoch has, so that they return by a joint step. Choose the voters, with no old quorum | The last. It reuses `fleet voters`, keeps the fence and the timetable, and nothing returns unasked |
 | How do the relays that a move retires vote? | In one change, with no keys for the next. In two | Two, and only if the rest have under a fifth to spare. The first passes the vote on |
 | What is a rest's number? | An abort with a reason. No run | No run, as the skips of 0.14.0 were. The log still steps through it, and the API hides that |
@@ -32,6 +32,7 @@ Relays now vote, so a commit shows nothing of the rovers and needs none. [The ru
 - **That a station with an epoch by hand waiting should still take an announcement under the old operator key.** It would let a rover catch up in between. But that key may be the reason for the visit, and a test of exactly that failed.
 - **That new hardware loses nothing by waiting.** A spare that is switched on after the commit must listen for one run. A move's new relays wake one hop a run. `--wait` and `rekey --catch-up` lift that. A roaming rover needs no wait, since only an invitation under its own keys makes it speak.
 - **That the rehearsal of a move needed no change.** It counted the relays in their crates among the voters, and refused every long move.
+- **That a theft can always go ahead of a change that is due with the same run.** The old case of a theft behind a longer period showed otherwise. Two rovers of one camp handed in one each, the other got the cell, and was committed a run before the theft arrived. The command had exited 0.
 
 ## What is left
 

@@ -91,6 +91,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `stations_whose_disks_are_full_…`, `a_relay_that_is_paused_as_an_epoch_begins_…` | Four relays have full disks, and not all, since those cannot vote. The relay is paused after the decision, and not before | The same assertions. **Looser:** a relay that is paused before the decision now plays one run on old keys |
 | `known_issue_a_recovery_waits_for_no_added_rover_…` | It has no fence, since on one it now passes | The same assertion |
 | `a_theft_waits_for_the_change_…`, `a_theft_that_waits_signs_…`, `commands_that_overlap_…`, and the known issue of a theft's three runs | A theft goes ahead of a change that is due with the same run, so the other is a run older here, or has `--wait` | The first asserts that three runs commit from the command until it is in force |
+| `thefts_that_are_reported_between_two_runs_…` | All are via one station. Via two they raced for the air, and the second could be lost | `a_theft_races_no_change_…` has that case |
 | `a_resting_fleet_is_silent_…` | A rest's numbers have no record | It also asserts the export and the counter |
 | The judge of `search --changes`, and its known issue with no fence | Every epoch needs a decided run and a quorum of holders. The known issue is a plain sweep | Four fifths of the fence no longer pass, and operators now use stations that are cut off too |
 | `search/tests/voting` | It calls `Epoch::draft`, and each control misleads that. An old store beside its second file loses nothing now, and the roster has one rover that never comes | Every control still gives its breach. One more case has every rover |

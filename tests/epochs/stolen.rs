@@ -61,7 +61,7 @@ fn a_theft_waits_for_a_change_that_the_next_run_commits_and_takes_three_runs_in_
 #[test]
 fn thefts_that_are_reported_between_two_runs_take_force_together() {
     let mut fleet = in_the_field();
-    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.change("stolen fleet 3");
     fleet.change("stolen fleet 4");
     let last = fleet.change(&format!("stolen fleet {ROVERS}"));
     let again = fleet.change("stolen fleet 3");
@@ -74,6 +74,21 @@ fn thefts_that_are_reported_between_two_runs_take_force_together() {
         (run, &fleet.result(7, run)["sum"]),
         (4, &json!(255 - 8 - 16))
     );
+}
+
+#[test]
+fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
+    for other in ["replace fleet 4", "stolen fleet 4"] {
+        let fleet = in_the_field();
+        fleet.run(&format!("fleet {other} --via fleet/station-1"));
+        let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3");
+        assert!(
+            fleet
+                .roster("fleet/epoch-2")
+                .is_child_of(&fleet.roster("fleet/epoch-1")),
+            "{theft}"
+        );
+    }
 }
 
 #[test]

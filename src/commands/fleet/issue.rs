@@ -69,8 +69,17 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
             Step::Tell(outcome) => {
                 place.leave();
                 outcome.report(&change, &via)?;
-                if !target.wait || await_commit(&via, &outcome.roster)? {
-                    if target.wait || outcome.stage == Stage::InForce && !target.dry_run {
+                // A theft that has gone ahead of a change which others hold can still lose, and must then be signed
+                // again. A stand-in's clock may be waiting for this command.
+                let has_rival =
+                    (via.pending.as_ref()).is_some_and(|it| it.serial() != outcome.roster.serial());
+                let may_lose = has_rival
+                    && !via.holds_it_alone
+                    && outcome.roster.is_theft
+                    && outcome.stage == Stage::UnderWay;
+                let waits = target.wait || may_lose && !via.status.virtual_clock;
+                if !waits || await_commit(&via, &outcome.roster)? {
+                    if waits || outcome.stage == Stage::InForce && !target.dry_run {
                         outcome
                             .new_folders()
                             .for_each(|it| note_in_force(&it.1, outcome.roster.epoch));
@@ -102,7 +111,7 @@ fn finish_last<'a>(via: &mut Via, folders: &'a OperatorFolders) -> Result<Option
             }
             handed => handed?,
         }
-        via.pending = Some(last.roster.clone());
+        (via.pending, via.holds_it_alone) = (Some(last.roster.clone()), false);
     }
     Ok(None)
 }
@@ -190,7 +199,10 @@ fn go_ahead(
     // Runs that commit without it show that no quorum holds it.
     let is_passed_over =
         (via.status.last_commit).is_some_and(|it| it.run >= *first_run && it.command.is_none());
-    let is_in_time = |it: &Draft| it.roster.first_run <= *first_run || is_passed_over;
+    // Two that start from different stations in one run race for the air, and the theft may lose.
+    let is_in_time = |it: &Draft| {
+        it.roster.first_run < first_run + Run::from(via.holds_it_alone) || is_passed_over
+    };
     // Rovers that are stolen together go out together, unless that would leave no quorum.
     if !is_forced && pending.is_theft && pending.new_hardware().is_empty() {
         let both = Draft::of(change, via, folders, &pending.retired).ok();

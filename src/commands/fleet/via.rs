@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
-use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
+use quiet_mesh_station::{
+    Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of, unspread_epochs,
+};
 use serde_json::json;
 
 /// A station takes no longer than this to change over.
@@ -37,6 +39,8 @@ pub(super) struct Via<'a> {
     pub parent: Parent,
     /// The change that it holds, which has yet to begin.
     pub pending: Option<Roster>,
+    /// Whether it was given that, and has heard no other station to have it.
+    pub holds_it_alone: bool,
     /// Whether it heard most of its fleet in its last run. Only then does it speak for the others.
     pub is_with_fleet: bool,
     pub catalog: &'a Catalog,
@@ -78,6 +82,9 @@ impl<'a> Via<'a> {
             let played = status.last_run.map(|it| it - it % rest);
             return Ok(Via {
                 is_with_fleet: !status.silent && is_with_fleet(&folder, &status, played, catalog),
+                holds_it_alone: !unspread_epochs(&folder, catalog)
+                    .unwrap_or_default()
+                    .is_empty(),
                 pending: held.pop().filter(|it| it.epoch > parent.roster.epoch),
                 folder,
                 status,
