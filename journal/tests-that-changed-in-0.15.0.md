@@ -74,8 +74,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The search's faults on a fence, `faults draw`, and a season's hazards | They also take relays' disks, strike the whole fence, and play shifts and nights. Cuts are sized by relays | Every earlier kind stays. Seeds on a fence draw other histories, and those with no fence the same |
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
-| A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a break kept from an epoch needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
-| A season's `in-force` | A change may be late if a run before its first did not commit | It now needs a commit, and `progress` judges that run |
+| A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
+| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck three times as often, and a root that dies takes its delivery with it |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | `finish_orders` in the search | On a fence, an order that has a last run or is being withdrawn gets 32 more idle runs | Relays can commit a run that no rover hears, and its sender then waits out the time for a receipt. Any other order still has five |
 | A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if it was sent before that was back | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |

@@ -47,7 +47,10 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     # A command that waited has signed at some time since it was last seen to wait.
     since: float = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
     late = [it for it in record.epochs if first_run <= it < change["began"]]
-    is_in_time = not late or was_hindered(record, change["via"], since, first_run)
+    # A relay that fails in mid-run may have been the one to pass it on.
+    faults = (it for it in record.faults if it.get("machine") in record.relays)
+    lost = {it["at"] // 1 for it in faults if since <= it["at"] < change["began"] and it["at"] % 1}
+    is_in_time = len(late) <= len(lost) or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
     if change["kind"] == "stolen" and record.relays and not change.get("has_waited"):
         before = [it for it in range(math.ceil(change["at"]), first_run) if not record.rests_in(it)]

@@ -115,20 +115,22 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
-    """One that was away as an epoch began catches up from the beacon of its next whole run. If the runs
+    """One that missed the commit of an epoch catches up from the beacon of its next whole run. If the runs
     have moved, it must first search for them."""
-    missed = [
-        it
-        for it in record.changes
-        if any(fault["at"] < at <= fault["until"] for at in (it["decided"], it["began"]))
-    ]
-    if not missed:
-        return False
     machine, later = fault.get("machine"), range(math.ceil(fault["until"]), run)
+
+    def is_behind(change: Line) -> bool:
+        return bool(record.epochs_held.get((machine, run), math.inf) < change["epoch"])
+
+    def has_missed(it: Line) -> bool:
+        was_away = any(fault["at"] < at <= fault["until"] for at in (it["decided"], it["began"]))
+        return was_away or (fault["at"] < it["decided"] < fault["until"] + 1 and is_behind(it))
+
+    if not (missed := list(filter(has_missed, record.changes))):
+        return False
     whole = sum(is_whole(record, machine, it) for it in later if not record.rests_in(it))
     has_moved = any(it["kind"] not in KEEP_TIMETABLE for it in missed)
-    is_behind = record.epochs_held.get((machine, run), math.inf) < missed[-1]["epoch"]
-    return whole <= RUNS_BETWEEN_SEARCHES * (has_moved and is_behind)
+    return whole <= RUNS_BETWEEN_SEARCHES * (has_moved and is_behind(missed[-1]))
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
