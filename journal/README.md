@@ -47,8 +47,8 @@ Older entries use older words, which the first of these lists.
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
 | [A change is a commit](a-change-is-a-commit.md) | A proposal names a command, and nothing that goes over the air begins by the clock | Stands |
-| [Relays that vote](relays-that-vote.md) | A model check of the design finds five changes to it. It has an order in which to build | Not built |
 | [Relays that vote](relays-that-vote.md) | The fixed stations vote, and save the sealed proposal first. What a model check found, and how the vote passes to and from a fence | Stands |
+| [Carrying the relays' votes](carrying-the-relays-votes.md) | Entries and votes cross as bitmaps, the poll goes, and no rover bears on a commit | Stands |
 | [Judging a fence that votes](judging-a-fence-that-votes.md) | Whom a fence owes a run, why nine seasons missed commits, and what each kind of voter commits | Stands |
 | [A table that relays keep](a-table-that-relays-keep.md) | A proposal carries the state and each step since, rows keep their epoch's key, and receipts wait out a night | Stands |
 | [Frames as types](frames-as-types.md) | Each frame is a type, reading past its end is an error, and a relay is split by phase | Stands |
