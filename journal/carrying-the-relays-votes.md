@@ -32,7 +32,7 @@ One frame needs no detour, so the count lost its second play and its watch. With
 The proposer is still chosen by what it has heard, and by whether it played the last run. Choosing the acceptor with the newest snapshot would spare most fetches. But after a recovery, who transmits would then show that a rover was on.
 
 `sim/twins.rs` plays 20 runs with up to 70% of frames lost, and with relays that die, slow down and lose their disks. With no rovers, one, nine or all, the relays have the same plans, and the same votes after every block.
-MUTANTS
+It fails if rovers' blobs go first, and if proposals are not padded. Both are planted bugs.
 
 ## Air
 

@@ -98,7 +98,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_station_names_the_relay_to_mend_…` | Its runs abort for want of relays, since ten missing rovers stop none | The relays that are left hear four of its rovers. It asserts the same three fields, and the same alarm |
 | `a_power_cut_at_any_step_of_a_changeover_…` | `identity` has one more file, which is empty | It still lists every file |
 | Tests that struck, watched or compared the poll or the heartbeat: in `pledges`, `crowds`, `loads`, `sinr`, `theft`, `replays`, `stand_in/hiding`, `hand/guards`, `relay_scheduler` and the audit's `failing=votes` | They take the blobs for an open cell, and the count for the vote. `an_answer_to_the_roll_call_promises_nothing_after_the_heartbeat` and its planted bug are removed | Those phases are gone. A stale invitation is now also tried in the blobs |
-| The audit's controls `fixed-poll` and `half-vote` | They are `fixed-calls` and `no-noise`, and act in every open cell | The verdicts and limits are the same. **Planted in the blobs alone, which have 17 rounds, neither was caught in so few runs** |
+| The audit's controls `fixed-poll` and `half-vote` | They are `fixed-calls` and `no-noise`, and act in every open cell | The verdicts and limits are the same. **Planted in the blobs alone, which have under 20 rounds, neither was caught in so few runs** |
 | `floors`, the floods in `gaps`, `…half_of_a_long_fence…`, `a_quorum_commits_beyond_links…`, and the known issue of a break in mid-run | Only the relays that stay up, or on the rovers' side, are voters | They test routes, and every rover must still be counted. With all relays voting those fences have no quorum |
 | `a_break_that_is_heard_across_one_way…`, `after_an_abort_a_rover_knows…`, `the_count_finds_a_narrow_quorum…`, `no_proposal_is_decided_until…`, `a_reservation_is_no_vote` | The quorum is of relays | `votes.rs` adds a bare quorum and one fewer, of entries and of votes |
 | The controls of `…counts_98_percent_and_the_usual_one_none` and `a_fence_that_was_sounded…` | A run that counts none, or under half, passes for one that aborts | Such a run now commits |

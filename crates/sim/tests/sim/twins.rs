@@ -116,13 +116,6 @@ fn play(
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let (relays, empty) = (relays(&scenario).len(), play(&scenario, (0, false), None));
-    let kinds = [0..1, 1..relays * 3 / 4, relays * 3 / 4..relays];
-    let is_played = |kind: &Range<usize>| empty.commits.iter().any(|it| kind.contains(it));
-    assert!(
-        kinds.iter().all(is_played),
-        "none, some and most commit: {:?}",
-        empty.commits
-    );
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");
@@ -130,6 +123,13 @@ fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
         assert!(twin.holders == empty.holders, "{rovers:?}");
         assert!(twin.plans == empty.plans, "{rovers:?}");
     }
+    let kinds = [0..1, 1..relays * 3 / 4, relays * 3 / 4..relays];
+    let is_played = |kind: &Range<usize>| empty.commits.iter().any(|it| kind.contains(it));
+    assert!(
+        kinds.iter().all(is_played),
+        "none, some and most commit: {:?}",
+        empty.commits
+    );
 }
 
 #[test]
