@@ -7,8 +7,8 @@ use quiet_mesh_core::chain::Epoch;
 use quiet_mesh_core::change::{Pending, Standing, Successor};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, TableHistory,
-    Terrain, serial_of,
+    Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, Stated, StationId,
+    TableHistory, Terrain, serial_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,7 @@ pub(crate) struct Papers {
     /// Earlier releases end before these.
     rest: u8,
     table_history: TableHistory,
+    timetable: Vec<u8>,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -53,6 +54,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
     store.format()?;
     let papers = Papers {
         table_history: outfit.table_history,
+        timetable: Stated::to_bytes(outfit.charter.class.stated),
         charter: outfit.charter,
         terrain: Some(outfit.terrain),
         announcement: outfit.announcement,
@@ -111,9 +113,13 @@ impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
         let mut bytes = bytes.ok_or("an epoch is lost")?;
-        bytes.reserve_exact(5);
-        bytes.extend([0; 5]);
-        Ok(postcard::from_bytes(&bytes)?)
+        bytes.reserve_exact(6);
+        bytes.extend([0; 6]);
+        let mut papers: Papers = postcard::from_bytes(&bytes)?;
+        // Earlier releases stated no period, but kept it in the link.
+        let period = Stated::period(self.link.start.period_ns / 1_000_000_000);
+        papers.charter.class.stated = Stated::from_bytes(&papers.timetable)?.or(Some(period));
+        Ok(papers)
     }
 }
 
@@ -161,6 +167,7 @@ impl Identity {
             announcement,
             rest: trailer.rest,
             table_history: trailer.table_history,
+            timetable: trailer.timetable,
         };
         // A rival's papers may be in the place of the new ones.
         if self.held.len() > 1 {

@@ -70,18 +70,6 @@ fn a_fleet_takes_a_flawed_fence_only_on_request_and_can_then_shut_out_a_thief() 
 }
 
 #[test]
-fn a_period_that_is_too_short_to_hide_an_order_s_sender_is_named() {
-    let folder = &Scratch::planned("--channel sinr --radio sx1262-fsk");
-    let is_named = |period_s| {
-        let flaw = &folder.plan(format!("planned --period {period_s}"))["fence"]["flaw"];
-        flaw.as_str()
-            .unwrap()
-            .contains("where an order is sent from")
-    };
-    assert!(is_named(10) && !is_named(600));
-}
-
-#[test]
 fn one_flaw_that_a_fleet_has_lets_no_other_in() {
     let folder = &Scratch::planned("--fence new --k 2");
     printed(folder, "provision planned --unfenced --out fleet");

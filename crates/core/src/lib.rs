@@ -60,6 +60,7 @@ pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::dropped_field;
 pub use fleet::phase::{Block, Phase, PhaseKind, Phases};
+pub use fleet::stated::{Choices, FenceChoices, Stated};
 pub use fleet::table_history::TableHistory;
 pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};

@@ -18,8 +18,10 @@ mod opening;
 mod outcome;
 mod period;
 mod records;
+mod released_run;
 mod roster;
 mod snapshot_record;
+pub mod stored_class;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
@@ -29,6 +31,7 @@ pub use database::is_older_store;
 use fates::Evidence;
 use head::Head;
 use keys::Takings;
+pub use period::state_timetable;
 pub use records::SNAPSHOT;
 use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};
 pub use roster::{LostCover, convert_roster};

@@ -1,9 +1,22 @@
 //! Keeps the run numbers of a fleet that an earlier release provisioned.
 //!
-//! A run's number follows from the clock and the time between runs, which is as many of the class's
-//! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
+//! A run's number follows from the clock and the time between runs. Up to 0.14.0 that was not stated: it was
+//! as many of the class's periods as one run needed, so it must be worked out as it was then.
 
-use quiet_mesh_core::{Class, ScheduleKind, Timing};
+use quiet_mesh_core::{Class, ScheduleKind, Stated, Timing};
+
+use crate::released_run;
+
+/// States what the `class` of a stored roster or of an announcement does not. One that is invalid stays so.
+pub fn state_timetable(class: &mut Class) {
+    if class.stated.is_some_and(|it| it.choices.is_some()) || class.validate().is_err() {
+        return;
+    }
+    // With no fence a run is still as long as it was then.
+    let released = released_run::period_s(class).filter(|_| class.schedule == ScheduleKind::Cells);
+    class.stated = class.stated.or(released.map(Stated::period));
+    class.state();
+}
 
 /// For a release before 0.2.0. Has runs start as often as they did, and shortens them if they no longer fit.
 pub(super) fn keep(class: &mut Class) {
@@ -128,6 +141,58 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    fn converted(class: Value) -> Class {
+        let stored = json!({ "floor": {}, "class": class });
+        let roster = crate::convert_roster(stored, &Default::default()).unwrap();
+        crate::stored_class::deserialize(&roster["class"]).unwrap()
+    }
+
+    /// Each line is `[.run.cycle_seconds, .class]` of that release's `plan --json`.
+    fn released() -> impl Iterator<Item = (u64, Value)> {
+        let lines = include_str!("../tests/periods-of-0.14.0").lines();
+        lines.map(|it| serde_json::from_str(it).unwrap())
+    }
+
+    #[test]
+    fn a_roster_of_0_14_0_gets_the_period_that_it_had() {
+        let mut would_change = 0;
+        for (period_s, stored) in released() {
+            let class = converted(stored.clone());
+            assert_eq!(class.period_ns(), period_s * 1_000_000_000, "{stored}");
+            would_change +=
+                usize::from(Class::deserialize(stored).unwrap().period_ns() != class.period_ns());
+        }
+        assert!(would_change > 10, "{would_change}");
+    }
+
+    #[test]
+    fn the_choices_of_another_revision_are_made_again_for_the_same_period() {
+        let mut stored = released().next().unwrap().1;
+        stored["timetable"] = json!({ "period_s": 77, "choices": { "revision": 0, "gone": [] } });
+        let from_roster = converted(stored);
+        let mut announced = Class {
+            stated: Stated::from_bytes(&[77, 1, 0, 255]).unwrap(),
+            ..from_roster.clone()
+        };
+        state_timetable(&mut announced);
+        assert_eq!(announced, from_roster);
+        assert!(matches!(
+            announced.stated,
+            Some(Stated {
+                period_s: 77,
+                choices: Some(_)
+            })
+        ));
+    }
+
+    #[test]
+    #[should_panic(expected = "Outgrown")]
+    fn known_issue_every_fence_of_0_14_0_fits_its_period() {
+        let mut stored = released().find(|it| it.1["stations"] == 1_079).unwrap().1;
+        (stored["stations"], stored["period_s"]) = (10_279.into(), 1.into());
+        converted(stored).validate().unwrap();
+    }
 
     #[test]
     fn room_for_a_state_renumbers_no_runs_of_0_3_0() {

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Class, ScheduleKind, StationId, quorum_of};
+use quiet_mesh_core::{Catalog, Choices, Class, ScheduleKind, StationId, quorum_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::period;
+use crate::{period, stored_class};
 
 /// Marks a class whose runs have had room for a state and the widest entry from the start.
 pub(crate) const FULL_ROOM: &str = "full_room";
@@ -71,9 +71,25 @@ impl LostCover {
 }
 
 /// A roster of any format, with today's keys.
-pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
+pub fn convert_roster(json: Value, catalog: &Catalog) -> Result<Value> {
+    with_timetable(with_ledger(with_floor(json, catalog)?)?)
+}
+
+fn with_timetable(mut json: Value) -> Result<Value> {
+    if let Some(choices) = json.pointer_mut("/class/timetable/choices")
+        && choices["revision"] != Choices::REVISION
+    {
+        choices.take();
+    }
+    let mut class = stored_class::deserialize(&json["class"]).context("its class is damaged")?;
+    period::state_timetable(&mut class);
+    json["class"] = stored_class::serialize(&class, serde_json::value::Serializer)?;
+    Ok(json)
+}
+
+fn with_floor(mut json: Value, catalog: &Catalog) -> Result<Value> {
     if json.get("floor").is_some() {
-        return with_ledger(json);
+        return Ok(json);
     }
     let mut old = Roster::deserialize(&json)?;
     let keys = json.as_object_mut().context("it is no roster")?;
@@ -87,7 +103,7 @@ pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
     json["relays"] = old.relays.into();
     json["retired"] = old.retired.into();
     json["class"] = json!(class);
-    with_ledger(json)
+    Ok(json)
 }
 
 /// Up to 0.14.0 the record of the key tree lay among a roster's own keys, beside notes for taking epochs back.

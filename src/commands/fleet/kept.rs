@@ -76,6 +76,8 @@ impl Kept {
             }
         }
         (scenario.class, scenario.algorithms) = (roster.class.clone(), roster.algorithms.clone());
+        // The next epoch makes its own choices.
+        scenario.class.stated = None;
         if roster.rest > 1 {
             scenario.class.period_s = roster.period_s() * u64::from(roster.rest);
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::{Electorate, Epoch, Membership, Start};
 use crate::fence::timetable::Layout;
-use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, StationId, Timing};
+use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, StationId};
 
 /// All that a station needs of one epoch's roster. The daemon's `Roster` explains the fields.
 #[derive(Serialize, Deserialize)]
@@ -41,7 +41,7 @@ impl Charter {
 
     /// All of it that bears on consensus.
     pub fn link(&self) -> Epoch {
-        let period_ns = Timing::of(&self.class).period_ns;
+        let period_ns = self.class.period_ns();
         let membership =
             |(role, it): &(Role, Membership)| (*role == Role::Rover).then(|| it.clone());
         let mut rovers = Vec::with_capacity(self.ids().count());

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::lengths::room::{TERM_BITS, entry_room};
 use crate::algorithms::sealed_widths;
 use crate::fence::timetable::{Layout, Shape};
-use crate::{Algorithm, Census, Role};
+use crate::{Algorithm, Census, Role, Stated};
 
 /// Who transmits when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +115,7 @@ pub struct Class {
     /// the number tells a rival how fast the mesh is, so set it only for a mesh that has been
     /// measured (`journal/one-speaker-for-its-whole-class.md`).
     pub laps: Option<u64>,
-    /// The time from one run's start to the next.
+    /// The time from one run's start to the next that was asked for. A longer run gets a multiple.
     pub period_s: u64,
     /// The radio's timing.
     pub radio: RadioRate,
@@ -137,6 +137,9 @@ pub struct Class {
     /// The fence's figures, on cells.
     #[serde(default)]
     pub fence: Option<FenceShape>,
+    /// What a roster has fixed. It is saved apart, since a class's bytes cannot grow.
+    #[serde(skip)]
+    pub stated: Option<Stated>,
 }
 
 impl Class {
@@ -158,6 +161,7 @@ impl Class {
             state_bytes: 0,
             save_ms: usual_save_ms(),
             fence: None,
+            stated: None,
         }
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod calendar;
 pub(crate) mod charter;
+mod choosing;
 pub(crate) mod class;
 pub(crate) mod commons;
 pub(crate) mod lengths;
@@ -10,6 +11,7 @@ pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
 mod powers;
+pub(crate) mod stated;
 pub(crate) mod table_history;
 pub(crate) mod timing;
 
@@ -18,6 +20,7 @@ use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use self::choosing::MORE_INVITED_SECONDS;
 use self::powers::Powers;
 use crate::algorithms::Needs;
 use crate::chain::Epoch;
@@ -121,9 +124,11 @@ impl Fleet {
         class.widen_for_sealing(&*algorithm);
         let travel_m = fence.fence().design.travel_m;
         let fleet = Self::build(class, epoch, roles, algorithm, Some(fence))?;
-        let [seconds, as_laid] = fleet.class().invited_seconds().expect("it has a fence");
+        let seconds = fleet.timing.invited_seconds();
         let needed_m = libm::ceil(ROVER_SPEED_M_S * seconds);
-        match travel_m >= ROVER_SPEED_M_S * seconds.min(as_laid) {
+        // A cell that shares its blobs hides no rover, however far that drives.
+        let shares_blobs = fleet.timetable().is_some_and(|it| it.load().shares_blobs);
+        match shares_blobs || seconds <= travel_m / ROVER_SPEED_M_S + MORE_INVITED_SECONDS {
             true => Ok(fleet),
             false => Err(FleetError::Travel { seconds, needed_m }),
         }
@@ -144,7 +149,7 @@ impl Fleet {
         {
             return Err(FleetError::Fields(algorithm.name()));
         }
-        class.validate()?;
+        let (timing, timetable) = class.checked()?;
         if roles.len() != class.stations {
             return Err(FleetError::RosterSize {
                 class: class.stations,
@@ -156,8 +161,6 @@ impl Fleet {
             return Err(FleetError::NoRovers);
         }
         let indices = fence.as_ref().map(|it| indices(it, &roles)).transpose()?;
-        let timetable = class.timetable();
-        let timing = Timing::with(&class, timetable.as_ref());
         let mut fingerprint = hash(&(&class, &timing, epoch, algorithm.name(), &fields));
         if let Some(fence) = &fence {
             fingerprint = hash(&(fingerprint, fence.fence()));

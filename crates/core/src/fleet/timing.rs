@@ -6,16 +6,10 @@ use serde::{Deserialize, Serialize};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
-use super::lengths::sealed::MORE_OPEN_LEN;
-use crate::fence::timetable::{Load, Shape, Timetable};
-use crate::{
-    Block, Class, Phase, PhaseKind, Phases, RadioRate, Run, ScheduleKind, Slot, TAG_LEN, Time,
-};
+use crate::fence::timetable::Timetable;
+use crate::{Block, Class, Phase, PhaseKind, Phases, Run, ScheduleKind, Slot, TAG_LEN, Time};
 
 const BLOCK_LAPS: u64 = 8;
-
-/// A standing fence was laid for how far a rover drives on one invitation. This adds 20 cm.
-const MORE_INVITED_SECONDS: f64 = 0.1;
 
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,118 +38,13 @@ pub struct Timing {
     pub cutoff_slot: Slot,
     /// One slot's length.
     pub slot_ns: u64,
-    /// From one run's start to the next: as many of the class's periods as one run needs.
+    /// From one run's start to the next: the [class's](Class::period_ns).
     pub period_ns: u64,
     /// The radio's [turnaround](crate::RadioRate::turnaround_slots).
     pub turnaround_slots: u64,
     /// The phases on cells. There `frame_len`, `block_slots` and `slot_ns` are the largest of any
     /// phase on the air, and the slots that steer gossip are 0.
     pub timetable: Option<Phases>,
-}
-
-impl Class {
-    /// None with no fence. If the radio's frames are too short, it has the shortest that would do.
-    pub fn timetable(&self) -> Option<Timetable> {
-        // A station's start asks for the same one many times, and each takes a millisecond or more.
-        #[cfg(feature = "std")]
-        {
-            use core::cell::Cell;
-            std::thread_local!(static LAST: Cell<Option<(Class, Option<Timetable>)>> = const { Cell::new(None) });
-            let last = LAST.take().filter(|it| it.0 == *self);
-            let timetable = last.map_or_else(|| self.fit_timetable(), |it| it.1);
-            LAST.set(Some((self.clone(), timetable.clone())));
-            timetable
-        }
-        #[cfg(not(feature = "std"))]
-        self.fit_timetable()
-    }
-
-    fn fit_timetable(&self) -> Option<Timetable> {
-        let fence = self
-            .fence
-            .filter(|_| self.schedule == ScheduleKind::Cells)?;
-        let timetable_of = |load| fitted(fence.shape, load);
-        let mut load = Load::of(self);
-        let crosses_twice = core::mem::take(&mut load.crosses_twice);
-        let mut timetable = timetable_of(load);
-        let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
-        // Shared blobs must not change the period, and with it the numbers of a fleet's runs.
-        if core::mem::take(&mut load.shares_blobs) {
-            timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
-        }
-        // Nor must the room for salts. They then take the time that the spread has to spare.
-        if period_ns(&timetable) > self.period_s * 1_000_000_000 {
-            load.proposal_len -= self.sealed_lengths().salts;
-            timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
-        }
-        // Second crossings and more room must also leave the saves their time, and the period room for another epoch's run.
-        // An earlier release may have put that run at this one's deadline, so they get only its first silence.
-        let released = Timing::with(self, Some(&timetable));
-        let most_ns = (released.run_ns() + released.save_ns()).min(released.period_ns / 2);
-        let lengthened = |short: Timetable, load| {
-            let fits = |long: &Timetable| {
-                let [short, long] = [&short, long].map(|it| Timing::with(self, Some(it)));
-                long.save_ns() == short.save_ns() && long.run_ns() <= most_ns
-            };
-            Timetable::new(fence.shape, load)
-                .filter(fits)
-                .unwrap_or(short)
-        };
-        load = Load {
-            crosses_twice,
-            ..timetable.load()
-        };
-        timetable = lengthened(timetable, load);
-        load = timetable.load();
-        load.longest_row += MORE_OPEN_LEN;
-        timetable = lengthened(timetable, load);
-        load = Load {
-            is_roomy: true,
-            ..timetable.load()
-        };
-        let roomy = lengthened(timetable.clone(), load);
-        let [short, long] = [&timetable, &roomy].map(|it| Timing::with(self, Some(it)));
-        if long.invited_seconds() <= short.invited_seconds() + MORE_INVITED_SECONDS {
-            timetable = roomy;
-        }
-        // A longer beacon must not change the period. It must also end by the deadline of a run with the
-        // least one, where an earlier release may have put another epoch's air.
-        let least = Timing::with(self, Some(&timetable));
-        timetable.lengthen_beacon(least.save_ns().min(least.period_ns - least.run_ns()));
-        Some(timetable)
-    }
-
-    /// [How long an invitation lasts](Timing::invited_seconds), for a fence's `travel_m`: as a new one is
-    /// laid, and as one was for a proposal with no room for salts. Shared blobs do not count, since a
-    /// cell that has them hides no rover, however far that drives.
-    pub fn invited_seconds(&self) -> Option<[f64; 2]> {
-        let (shape, mut load) = (self.fence?.shape, Load::of(self));
-        load.shares_blobs = false;
-        Some([0, self.sealed_lengths().salts].map(|salts| {
-            let proposal_len = load.proposal_len - salts;
-            Timing::with(
-                self,
-                Some(&fitted(
-                    shape,
-                    Load {
-                        proposal_len,
-                        ..load
-                    },
-                )),
-            )
-            .invited_seconds()
-        }))
-    }
-}
-
-/// If the radio's frames are too short, it has the shortest that would do.
-fn fitted(shape: Shape, mut load: Load) -> Timetable {
-    let own = load.radio.max_frame_len;
-    let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
-        load.radio.max_frame_len = len;
-        Timetable::new(shape, load)
-    });
-    fits.expect("every class fits the reference radio's frames")
 }
 
 impl Timing {
@@ -172,29 +61,18 @@ impl Timing {
 
     /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
-        Self::with(class, class.timetable().as_ref())
+        class.expand().expect("a valid class").0
     }
 
-    /// A save is two syncs. It gets less time where that would change the period, and with it the
-    /// numbers of a fleet's runs.
-    pub(super) fn with(class: &Class, timetable: Option<&Timetable>) -> Self {
-        let sync = class.save_ms;
-        let choices = match timetable {
-            Some(it) => {
-                Vec::from([2 * sync, sync, sync - sync / 6].map(|ms| Self::fenced(class, it, ms)))
-            }
-            None => Vec::from([2 * sync, sync].map(|ms| Self::gossip(class, ms))),
-        };
-        let choices = choices.into_iter().map(|it| it.in_periods(class));
-        choices.min_by_key(|it| it.period_ns).expect("two or three")
+    /// A run that has yet to be given its period.
+    pub(super) fn with(class: &Class, timetable: Option<&Timetable>, save_ms: u64) -> Self {
+        match timetable {
+            Some(it) => Self::fenced(class, it, save_ms),
+            None => Self::gossip(class, save_ms),
+        }
     }
 
-    fn in_periods(self, class: &Class) -> Self {
-        let period_ns = (self.run_ns()).next_multiple_of(class.period_s * 1_000_000_000);
-        Timing { period_ns, ..self }
-    }
-
-    fn run_ns(&self) -> u64 {
+    pub(super) fn run_ns(&self) -> u64 {
         self.ns_at(self.slots_per_run)
     }
 

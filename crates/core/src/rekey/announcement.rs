@@ -9,7 +9,9 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
-use crate::{Charter, Keys, PathKeys, Secrets, StationId, TableHistory, Terrain, TerrainPatch};
+use crate::{
+    Charter, Keys, PathKeys, Secrets, Stated, StationId, TableHistory, Terrain, TerrainPatch,
+};
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
 pub const ANNOUNCEMENT_LAYOUT: u8 = 7;
@@ -32,6 +34,8 @@ pub struct Trailer {
     pub table_history: TableHistory,
     /// Whether it gives the vote to those who are left, and takes force with no commit.
     pub is_forced: bool,
+    /// What its class has [stated](Stated::to_bytes).
+    pub timetable: Vec<u8>,
 }
 
 /// An announced epoch's places and keys.
@@ -92,7 +96,10 @@ impl Enclosure {
         let [5..=ANNOUNCEMENT_LAYOUT, content @ ..] = signed else {
             return None;
         };
-        postcard::from_bytes(&[content, &[0; 32]].concat()).ok()
+        let mut it: (Charter, _, Trailer) =
+            postcard::from_bytes(&[content, &[0; 32]].concat()).ok()?;
+        it.0.class.stated = Stated::from_bytes(&it.2.timetable).ok()?;
+        Some(it)
     }
 
     /// The announced terrain, if it follows from the `known` one.

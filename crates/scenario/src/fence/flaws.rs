@@ -26,10 +26,7 @@ const NAMED: usize = 3;
 /// Why posts can tell the meshes inside a fence apart.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Flaw {
-    /// If its period is too short to share the blobs, it `grants` them.
-    NoCovers {
-        grants: bool,
-    },
+    NoCovers,
     PlainRule,
     /// Its margin against deaf posts is too small for ground with this shadowing.
     TooThin {
@@ -53,8 +50,8 @@ impl Flaw {
     /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
     pub fn is_as_bad_as(&self, other: &Flaw) -> bool {
         match (self, other) {
-            (Flaw::NoCovers { .. }, _) => true,
-            (_, Flaw::NoCovers { .. }) => false,
+            (Flaw::NoCovers, _) => true,
+            (_, Flaw::NoCovers) => false,
             (Flaw::PlainRule, _) | (Flaw::Exposed { .. }, Flaw::Exposed { .. }) => true,
             (Flaw::TooThin { deaf_db: own, .. }, Flaw::TooThin { deaf_db, .. }) => own <= deaf_db,
             (Flaw::FewCovers { k: own }, Flaw::FewCovers { k }) => own <= k,
@@ -65,7 +62,7 @@ impl Flaw {
     /// The options with which `plan` lays a fence that lacks it, if any do.
     pub fn cure(&self) -> Option<&'static str> {
         match self {
-            Flaw::NoCovers { .. } => None,
+            Flaw::NoCovers => None,
             Flaw::PlainRule => Some(" --rule muffled"),
             Flaw::TooThin { .. } | Flaw::Exposed { .. } => Some(""),
             Flaw::FewCovers { .. } => Some(" --k 3"),
@@ -76,11 +73,7 @@ impl Flaw {
 impl fmt::Display for Flaw {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
-            Flaw::NoCovers { grants } => {
-                let more = " This period has no room for every rover to send blobs, so both also learn \
-                    where an order is sent from, and that a run was lost. A longer `period_s` hides those.";
-                write!(f, "this fence has no covers. {}{}", Channel::SINR_EXPOSURE, if grants { more } else { "" })
-            }
+            Flaw::NoCovers => write!(f, "this fence has no covers. {}", Channel::SINR_EXPOSURE),
             Flaw::PlainRule => f.write_str(
                 "this fence has the plain rule, which leaves a hole round each listener. Posts there that are a \
                  little deaf hear rovers in every run, and others do when relays lose power, which adds up.",
@@ -156,13 +149,7 @@ impl Scenario {
         match design {
             Design {
                 powers_add: true, ..
-            } => vec![Flaw::NoCovers {
-                grants: self.class.validate().is_ok()
-                    && self
-                        .class
-                        .timetable()
-                        .is_some_and(|it| !it.load().shares_blobs),
-            }],
+            } => vec![Flaw::NoCovers],
             Design { muffle: 0, .. } => vec![Flaw::PlainRule],
             &Design { k, .. } => {
                 let flaws = [

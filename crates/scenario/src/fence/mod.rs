@@ -69,7 +69,7 @@ impl Scenario {
         let mut design = self.design();
         if self.class.fence.is_some()
             && self.class.validate().is_ok()
-            && let Some([seconds, _]) = self.class.invited_seconds()
+            && let Some(seconds) = self.class.invited_seconds()
         {
             // A large camp has a longer poll than the places were laid for.
             let travel_m = ROVER_SPEED_M_S * seconds;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Catalog, Census, Change, Decision, FleetError, Input, MemoryStore, PhaseKind, Role, Run, Stall,
-    StationId, Timing,
+    Catalog, Census, Change, Decision, FenceChoices, FleetError, Input, MemoryStore, PhaseKind,
+    Role, Run, Stall, Stated, StationId, Timing,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
 use quiet_mesh_sim::{Sim, on_frames, player};
@@ -127,11 +127,11 @@ fn the_room_for_salts_changes_no_period_and_a_fleet_commits_without_it() {
     let class = &mut scenario.class;
     let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().proposal_len;
     let whole = room(class);
-    class.period_s = 3;
-    while Timing::of(class).period_ns == 3_000_000_000 {
+    class.stated = Some(Stated::period(3));
+    while room(class) == whole {
         class.save_ms += 1;
     }
-    class.save_ms -= 1;
+    class.validate().unwrap();
     assert_eq!(room(class), whole - 2 * 200);
     assert_eq!(runs_to_recover(&scenario, 0, 7), 2);
 }
@@ -155,7 +155,8 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
 fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves() {
     let mut class = canyon(40, 2_000.0, 40).class;
     for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (800, 3), (1_250, 4)] {
-        (class.save_ms, class.period_s) = (save_ms, period_s);
+        (class.save_ms, class.stated) = (save_ms, Some(Stated::period(period_s)));
+        class.validate().unwrap();
         let timing = Timing::of(&class);
         assert_eq!(
             timing.period_ns,
@@ -169,12 +170,74 @@ fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves()
     }
 }
 
+#[test]
+fn a_new_fleet_takes_a_period_that_holds_its_saves_and_its_shared_blobs() {
+    let mut scenario = canyon(24, 1_000.0, 1);
+    scenario.impairments.channel = quiet_mesh_scenario::Channel::Sinr;
+    scenario.lay_fence().unwrap();
+    scenario.class.period_s = 1;
+    for save_ms in (50..700).step_by(50) {
+        scenario.class.save_ms = save_ms;
+        let choices = scenario.class.choices();
+        let fence = choices.fence.unwrap();
+        assert!(choices.save_ms >= save_ms && fence.shares_blobs && !fence.lacks_salts);
+    }
+}
+
+#[test]
+fn a_stated_timetable_is_played_as_it_stands_and_nonsense_is_refused() {
+    let mut scenario = canyon(40, 2_000.0, 40);
+    let chosen = Timing::of(&scenario.class);
+    scenario.class.state();
+    assert_eq!(Timing::of(&scenario.class), chosen);
+    let class = scenario.class.clone();
+    let with = |change: fn(&mut u64, &mut u64, &mut FenceChoices)| {
+        let (mut class, mut period_s, mut it) = (class.clone(), 600, class.choices());
+        change(&mut period_s, &mut it.save_ms, it.fence.as_mut().unwrap());
+        class.stated = Some(Stated {
+            period_s,
+            choices: Some(it),
+        });
+        class
+    };
+    for (class, words) in [
+        (
+            with(|period_s, _, _| *period_s = 0),
+            "`timetable.period_s` is 0",
+        ),
+        (
+            with(|period_s, _, _| *period_s = 3),
+            "a period of 3 s for life",
+        ),
+        (
+            with(|_, save_ms, _| *save_ms = 249),
+            "`timetable.save_ms` is 249",
+        ),
+        (with(|_, _, it| it.body_lens[0] = 20), "no run"),
+        (with(|_, _, it| it.body_lens[1] = usize::MAX), "no run"),
+        (with(|_, _, it| it.beacon_slots = usize::MAX), "no run"),
+        (with(|_, _, it| it.beacon_len = 1), "no run"),
+    ] {
+        let refusal = class.validate().unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+    scenario.class = with(|_, save_ms, it| (*save_ms, it.body_lens) = (700, [200, 150]));
+    let mut sim = fleet(&scenario);
+    let timing = sim.fleet().timing();
+    let spread = timing.phases().find(|it| it.kind == PhaseKind::Spread);
+    assert_eq!(
+        (timing.save_ns(), spread.unwrap().frame_len),
+        (700_000_000, 166)
+    );
+    counted(&mut sim, &scenario.rovers());
+}
+
 /// Release 0.4.0 gave each of its two saves `save_ms`.
 #[test]
 #[should_panic(expected = "three saves do not fit")]
 fn known_issue_a_run_that_fills_its_period_gives_each_save_the_time_of_one_sync() {
     let mut class = canyon(40, 2_000.0, 40).class;
-    (class.save_ms, class.period_s) = (5_000, 15);
+    (class.save_ms, class.stated) = (5_000, Some(Stated::period(15)));
     let save_s = Timing::of(&class).save_ns() / 1_000_000_000;
     assert!(save_s >= 5, "three saves do not fit");
 }

@@ -32,7 +32,8 @@ fn known_issue_a_short_period_hides_an_order_s_sender_where_powers_add() {
     let mut scenario = canyon(24, 1_000.0, 1);
     scenario.impairments.channel = Channel::Sinr;
     scenario.lay_fence().unwrap();
-    (scenario.class.period_s, scenario.class.save_ms) = (1, 200);
+    (scenario.class.stated, scenario.class.save_ms) =
+        (Some(quiet_mesh_core::Stated::period(1)), 200);
     let [quiet, sending] = [None, Some(7)].map(|sender| {
         let (mut sim, mut mesh) = (crate::fenced_orders::start(&mut scenario), scenario.mesh());
         mesh.posts = mesh.stations[..24].to_vec();

@@ -213,9 +213,8 @@ fn a_flood_costs_no_rover_where_powers_add() {
     each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }
 
-/// Release 0.12.0 may have put the next epoch's run at the deadline of one that crosses once.
 #[test]
-fn second_crossings_do_not_reach_into_the_air_of_a_run_that_follows() {
+fn second_crossings_cost_no_more_air_than_a_save_takes() {
     let mut class = canyon(60, 7_500.0, 1).class;
     class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
     let crosses_twice = [500, 10_000].map(|save_ms| {

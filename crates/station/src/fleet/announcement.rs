@@ -5,9 +5,9 @@ use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::{
     ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Enclosure, Fork, KeyTree, Keys, Leaf,
-    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Terrain, Trailer,
+    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Stated, Terrain, Trailer,
 };
-use quiet_mesh_upgrade::convert_announcement;
+use quiet_mesh_upgrade::{convert_announcement, state_timetable};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
@@ -107,6 +107,7 @@ impl Roster {
             ledger: self.ledger.to_bytes(),
             is_theft: self.is_theft,
             table_history: self.table_history.clone(),
+            timetable: Stated::to_bytes(self.class.stated),
             is_forced: self.is_forced,
         }
     }
@@ -146,7 +147,8 @@ impl Announcement {
         let signed = recipient.verify(bytes).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        if let Some((charter, enclosure, trailer)) = Enclosure::read(signed) {
+        if let Some((mut charter, enclosure, trailer)) = Enclosure::read(signed) {
+            state_timetable(&mut charter.class);
             let roster = Roster::of_charter(charter, trailer);
             return Ok(Announcement { roster, enclosure });
         }
@@ -191,6 +193,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (7, "8e96d17e96df9b3f"));
+        assert_eq!((LAYOUT, &digest[..16]), (7, "3193d969f3f077e0"));
     }
 }

@@ -2,9 +2,9 @@
 
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Header};
-use quiet_mesh_core::{Class, MAX_EPOCH, Timing};
+use quiet_mesh_core::{Class, MAX_EPOCH, Stated, Timing};
 
 use super::given::Given;
 use super::roster::Roster;
@@ -28,7 +28,7 @@ impl Roster {
 
     /// The seconds from one run's number to the next. They are the same in every epoch.
     pub fn period_s(&self) -> u64 {
-        period_s(&self.class)
+        self.class.period_ns() / NS_IN_A_SECOND
     }
 
     /// Keeps the period of `parent`. A class that asks for a multiple of it rests.
@@ -46,16 +46,17 @@ impl Roster {
             );
             self.rest = if rest > 1 { rest as u8 } else { 0 };
         }
-        for stated_s in [parent.class.period_s, fixed_s] {
-            self.class.period_s = stated_s;
-            if self.period_s() == fixed_s {
-                return Ok(());
-            }
+        let wanted_s = Timing::of(&self.class).deadline_seconds();
+        (self.class.period_s, self.class.stated) = (parent.class.period_s, parent.class.stated);
+        if self.class != parent.class {
+            self.class.stated = Some(Stated::period(fixed_s));
         }
-        bail!(
-            "a run would take {:.1} s, and this fleet keeps its period of {fixed_s} s for life: add less, or provision a new fleet",
-            Timing::of(&self.class).deadline_seconds()
-        )
+        self.class.state();
+        ensure!(
+            self.class.validate().is_ok() && is_as_good(&self.class, &parent.class),
+            "a run would take {wanted_s:.1} s, and this fleet keeps its period of {fixed_s} s for life: add less, or provision a new fleet"
+        );
+        Ok(())
     }
 
     /// Takes the voters of `parent`, or those of a run that has `committed` since. It fails unless this roster
@@ -79,6 +80,14 @@ impl Roster {
     }
 }
 
-fn period_s(class: &Class) -> u64 {
-    Timing::of(class).period_ns / NS_IN_A_SECOND
+/// Whether a run has been fitted to its period at no more cost than the `parent`'s was, in saves or in hiding.
+fn is_as_good(class: &Class, parent: &Class) -> bool {
+    let grants_blobs = |it: &Class| {
+        let has_no_callers = it.fence.is_some_and(|it| it.shape.callers == 1);
+        has_no_callers && it.choices().fence.is_some_and(|it| !it.shares_blobs)
+    };
+    let was_cut_ms = Some(parent.choices().save_ms).filter(|&it| it < parent.save_ms);
+    let least_ms = was_cut_ms.map_or(u64::MAX, |it| it - it / 6);
+    class.choices().save_ms >= least_ms.min(class.least_save_ms())
+        && (grants_blobs(parent) || !grants_blobs(class))
 }

@@ -174,6 +174,7 @@ impl Draft {
         let operator = OperatorKey(Zeroizing::new(operator_secret(&secret)));
         let key_id = identity::id_of(&secret);
         let mut roster = roster.clone();
+        roster.class.state();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         roster.has_ratchet = true;

@@ -58,7 +58,8 @@ pub struct Roster {
     /// How long after the start of its period a run starts. Epochs change over between periods.
     #[serde(default)]
     pub(crate) offset_ns: i64,
-    /// The public class.
+    /// The public class, with its `timetable`.
+    #[serde(with = "quiet_mesh_upgrade::stored_class")]
     pub class: Class,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
@@ -261,7 +262,7 @@ impl Roster {
         Start::new(
             self.first_run,
             self.shift_ns - self.offset_ns,
-            Timing::of(&self.class).period_ns,
+            self.class.period_ns(),
         )
     }
 
@@ -320,7 +321,7 @@ impl Roster {
     pub(super) fn run_times(&self) -> RunTimes {
         RunTimes {
             shift_ns: self.shift_ns,
-            period_ns: Timing::of(&self.class).period_ns,
+            period_ns: self.class.period_ns(),
         }
     }
 

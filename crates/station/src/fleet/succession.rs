@@ -55,6 +55,7 @@ impl Roster {
         changes: &RosterChanges,
         given: &Given,
     ) -> Result<Self> {
+        self.class.stated = None;
         self.check_class(last, changes)?;
         let changes = &self.staff_fence(last, changes)?;
         for &id in &changes.reinstate {

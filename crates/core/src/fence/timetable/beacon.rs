@@ -26,7 +26,7 @@ const MOST_BYTES: usize = 8_192;
 /// A station at the end of a fence hears one slot in so many.
 const SLOTS_A_FRAME: usize = 3;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Size {
     pub slots: usize,
     /// The bytes of a frame before its tag.
@@ -39,6 +39,15 @@ pub(super) fn least(shape: Shape, load: Load) -> Size {
         slots: shape.verdict_slots,
         body_len: LEAST_LEN.min(load.radio.max_frame_len - TAG_LEN),
     }
+}
+
+/// Whether it is the least, or whole rounds of frames that carry something.
+pub(super) fn is_sound(shape: Shape, load: Load, it: Size) -> bool {
+    let most_slots = SLOTS_A_FRAME * MOST_BYTES + shape.heartbeat_slots;
+    it == least(shape, load)
+        || (1..=most_slots).contains(&it.slots)
+            && it.slots.is_multiple_of(shape.heartbeat_slots)
+            && announced_in(it.body_len + TAG_LEN) > 0
 }
 
 /// Whole rounds of all fixed stations, that carry the fullest announcement or else all that `spare_ns` allow.

@@ -37,10 +37,15 @@ pub struct Timetable {
 }
 
 impl Timetable {
-    /// None if the radio's frames are too short.
+    /// With the quickest frames and the least beacon. None if the radio's frames are too short.
     pub fn new(shape: Shape, load: Load) -> Option<Timetable> {
+        Self::with_frames(shape, load, Sizing::new(shape, load).body_lens()?)
+    }
+
+    /// The same with these [`Self::body_lens`].
+    pub(crate) fn with_frames(shape: Shape, load: Load, lens: [usize; 2]) -> Option<Timetable> {
         let sizing = Sizing::new(shape, load);
-        let (budget, spread) = (sizing.budget()?, sizing.spread()?);
+        let (budget, spread) = (sizing.budget_with(lens[0])?, sizing.spread_with(lens[1])?);
         let mut it = Timetable {
             sizing,
             format: Format {
@@ -172,10 +177,23 @@ impl Timetable {
         });
     }
 
-    /// Gives the beacon what it needs of `spare_ns`.
-    pub(crate) fn lengthen_beacon(&mut self, spare_ns: u64) {
+    /// The bodies that carry blobs, and the proposal.
+    pub(crate) fn body_lens(&self) -> [usize; 2] {
+        [Stage::Blobs, Stage::Spread].map(|it| self.blocks[self.last(it)].body_len)
+    }
+
+    /// The slots and the body of a beacon that has what it needs of `spare_ns`.
+    pub(crate) fn fullest_beacon(&self, spare_ns: u64) -> (usize, usize) {
+        let size = beacon::fullest(self.sizing.shape, self.load(), spare_ns);
+        (size.slots, size.body_len)
+    }
+
+    /// None if no beacon has that size.
+    pub(crate) fn with_beacon(mut self, slots: usize, body_len: usize) -> Option<Self> {
+        let size = beacon::Size { slots, body_len };
         self.blocks.truncate(self.last(Stage::Beacon));
-        self.end_with(beacon::fullest(self.sizing.shape, self.load(), spare_ns));
+        beacon::is_sound(self.sizing.shape, self.load(), size).then(|| self.end_with(size))?;
+        Some(self)
     }
 
     /// The block that `slot` is in.

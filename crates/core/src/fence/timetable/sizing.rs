@@ -122,14 +122,14 @@ impl Sizing {
         self.shape.heartbeat_slots + self.decision_slots() + more as usize
     }
 
-    pub fn budget(&self) -> Option<Budget> {
-        let slots = |it: Budget| it.blobs + it.gather + it.pool + it.delivery;
-        self.budget_with(self.quickest(|len| self.budget_with(len).map(slots))?)
-    }
-
-    pub fn spread(&self) -> Option<SpreadSize> {
-        let slots = |it: SpreadSize| 2 * it.pieces + it.slots;
-        self.spread_with(self.quickest(|len| self.spread_with(len).map(slots))?)
+    /// The quickest bodies for blobs, and for the proposal.
+    pub fn body_lens(&self) -> Option<[usize; 2]> {
+        let blobs = |it: Budget| it.blobs + it.gather + it.pool + it.delivery;
+        let spread = |it: SpreadSize| 2 * it.pieces + it.slots;
+        Some([
+            self.quickest(|len| self.budget_with(len).map(blobs))?,
+            self.quickest(|len| self.spread_with(len).map(spread))?,
+        ])
     }
 
     /// The slots in which one word finds a way round any hop that fails.
@@ -176,7 +176,7 @@ impl Sizing {
         Some(self.load.rovers.div_ceil(rows))
     }
 
-    fn budget_with(&self, len: usize) -> Option<Budget> {
+    pub fn budget_with(&self, len: usize) -> Option<Budget> {
         let (load, shape) = (self.load, self.shape);
         let piece_len = Gathered::piece_len(len)?;
         let pieces = |len: usize| len.min(1) * (len + OVERHEAD).div_ceil(piece_len);
@@ -226,7 +226,7 @@ impl Sizing {
         })
     }
 
-    fn spread_with(&self, len: usize) -> Option<SpreadSize> {
+    pub fn spread_with(&self, len: usize) -> Option<SpreadSize> {
         let piece_len = Piece::piece_len(len)?;
         let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
         // Each generation ends with a few sums that are no news to someone.

@@ -1,0 +1,206 @@
+//! Chooses a class's timetable, and expands one that is stated.
+
+use super::lengths::sealed::MORE_OPEN_LEN;
+use crate::fence::timetable::{Load, Shape, Timetable};
+use crate::{
+    Choices, Class, FenceChoices, PhaseKind, RadioRate, ScheduleKind, Stated, TAG_LEN, Timing,
+};
+
+const NS_IN_A_SECOND: u64 = 1_000_000_000;
+const NS_IN_A_MS: u64 = 1_000_000;
+
+/// A fence is laid for how far a rover drives on the shortest invitation. More room may add 20 cm.
+pub(super) const MORE_INVITED_SECONDS: f64 = 0.1;
+
+impl Class {
+    /// Makes every choice that is not stated yet. A new fleet's period is the least multiple of
+    /// `period_s` that holds a run.
+    pub fn state(&mut self) {
+        let (period_s, choices) = self.choose();
+        let choices = Some(choices);
+        self.stated = Some(Stated { period_s, choices });
+    }
+
+    /// From one run's number to the next.
+    pub fn period_ns(&self) -> u64 {
+        let stated = self.stated.map(|it| it.period_s);
+        (stated.unwrap_or_else(|| self.choose().0)).saturating_mul(NS_IN_A_SECOND)
+    }
+
+    /// The choices of a valid class.
+    pub fn choices(&self) -> Choices {
+        self.choose().1
+    }
+
+    /// That of a valid class, on a fence. If the radio's frames are too short, it has the shortest that would do.
+    pub fn timetable(&self) -> Option<Timetable> {
+        self.expand().expect("a valid class").1
+    }
+
+    /// None if what is stated makes no run of this class.
+    pub(super) fn expand(&self) -> Option<(Timing, Option<Timetable>)> {
+        let (period_s, choices) = self.choose();
+        let timetable = match (self.shape(), choices.fence) {
+            (Some(shape), Some(it)) => Some(self.expand_fence(shape, it)?),
+            (None, None) => None,
+            _ => return None,
+        };
+        let timing = Timing {
+            period_ns: period_s * NS_IN_A_SECOND,
+            ..Timing::with(self, timetable.as_ref(), choices.save_ms)
+        };
+        Some((timing, timetable))
+    }
+
+    /// [How long the shortest invitation lasts](Timing::invited_seconds), for a fence's `travel_m`. Shared blobs
+    /// do not count, since a cell that has them hides no rover, however far that drives.
+    pub fn invited_seconds(&self) -> Option<f64> {
+        let shortest = self.quickest(self.shape()?, FenceChoices::default());
+        Some(self.invited_in(&shortest))
+    }
+
+    fn shape(&self) -> Option<Shape> {
+        (self.fence.map(|it| it.shape)).filter(|_| self.schedule == ScheduleKind::Cells)
+    }
+
+    fn choose(&self) -> (u64, Choices) {
+        match (self.stated, self.shape()) {
+            (
+                Some(Stated {
+                    period_s,
+                    choices: Some(it),
+                }),
+                _,
+            ) => (period_s, it),
+            (_, Some(shape)) => self.choose_on(shape),
+            (_, None) => {
+                let run_ns = |save_ms| Timing::with(self, None, save_ms).run_ns();
+                let period_s = self.period_for(run_ns(self.save_ms));
+                let has_two_syncs = run_ns(2 * self.save_ms) <= period_s * NS_IN_A_SECOND;
+                let save_ms = self.save_ms * (1 + u64::from(has_two_syncs));
+                (period_s, choices(save_ms, None))
+            }
+        }
+    }
+
+    fn period_for(&self, run_ns: u64) -> u64 {
+        let least_s = (run_ns.div_ceil(NS_IN_A_SECOND)).next_multiple_of(self.period_s);
+        self.stated.map_or(least_s, |it| it.period_s)
+    }
+
+    fn choose_on(&self, shape: Shape) -> (u64, Choices) {
+        let (wanted, sync_ms) = (Load::of(self), self.save_ms);
+        let run_ns = |it: &Timetable, save_ms| it.air_ns() + saves(it) * save_ms * NS_IN_A_MS;
+        let mut chosen = FenceChoices {
+            shares_blobs: wanted.shares_blobs,
+            ..FenceChoices::default()
+        };
+        let mut timetable = self.quickest(shape, chosen);
+        let period_s = self.period_for(run_ns(&timetable, sync_ms));
+        let period_ns = period_s * NS_IN_A_SECOND;
+        let left_ms =
+            |it: &Timetable| period_ns.saturating_sub(it.air_ns()) / saves(it) / NS_IN_A_MS;
+        // Only a period that was stated can be too short. Its saves share what these leave.
+        let cuts: [fn(&mut FenceChoices); 2] =
+            [|it| it.lacks_salts = true, |it| it.shares_blobs = false];
+        for cut in cuts {
+            if left_ms(&timetable) < self.least_save_ms() {
+                cut(&mut chosen);
+                timetable = self.quickest(shape, chosen);
+            }
+        }
+        let save_ms = match left_ms(&timetable) {
+            left_ms if left_ms >= 2 * sync_ms => 2 * sync_ms,
+            left_ms => left_ms.clamp(sync_ms.div_ceil(2), sync_ms),
+        };
+
+        // Together these may cost one save's time in air, and must leave room for another epoch's run.
+        let save_ns = save_ms * NS_IN_A_MS;
+        let most_ns = (run_ns(&timetable, save_ms) + save_ns).min(period_ns / 2);
+        let most_invited = self.invited_in(&timetable) + MORE_INVITED_SECONDS;
+        let extras: [&dyn Fn(&mut FenceChoices); 3] = [
+            &|it| it.crosses_twice = wanted.crosses_twice,
+            &|it| it.has_long_rows = true,
+            &|it| it.is_roomy = true,
+        ];
+        for add in extras {
+            let mut more = chosen;
+            add(&mut more);
+            let fits = |it: &Timetable| {
+                run_ns(it, save_ms) <= most_ns && self.invited_in(it) <= most_invited
+            };
+            if let Some(longer) = Timetable::new(shape, self.load(more)).filter(fits) {
+                (chosen, timetable) = (more, longer);
+            }
+        }
+        // So may the beacon.
+        let spare_ns = save_ns.min(period_ns.saturating_sub(run_ns(&timetable, save_ms)));
+        (chosen.beacon_slots, chosen.beacon_len) = timetable.fullest_beacon(spare_ns);
+        chosen.body_lens = timetable.body_lens();
+        (period_s, choices(save_ms, Some(chosen)))
+    }
+
+    /// What a change may cut a save to, where the period has no more. A card seldom takes all its time.
+    pub fn least_save_ms(&self) -> u64 {
+        self.save_ms - self.save_ms / 6
+    }
+
+    fn load(&self, it: FenceChoices) -> Load {
+        let load = Load::of(self);
+        Load {
+            shares_blobs: it.shares_blobs,
+            crosses_twice: it.crosses_twice,
+            is_roomy: it.is_roomy,
+            longest_row: load.longest_row + MORE_OPEN_LEN * usize::from(it.has_long_rows),
+            proposal_len: load.proposal_len
+                - self.sealed_lengths().salts * usize::from(it.lacks_salts),
+            ..load
+        }
+    }
+
+    fn invited_in(&self, timetable: &Timetable) -> f64 {
+        Timing::with(self, Some(timetable), 1).invited_seconds()
+    }
+
+    /// With the frames that take the least time.
+    fn quickest(&self, shape: Shape, choices: FenceChoices) -> Timetable {
+        let fitted = on_least_radio(self.load(choices), |load| Timetable::new(shape, load));
+        fitted.expect("every class fits the reference radio's frames")
+    }
+
+    fn expand_fence(&self, shape: Shape, it: FenceChoices) -> Option<Timetable> {
+        let is_sound =
+            |len: &usize| (1..=RadioRate::REFERENCE.max_frame_len - TAG_LEN).contains(len);
+        (it.body_lens.iter().chain([&it.beacon_len]).all(is_sound)).then_some(())?;
+        on_least_radio(self.load(it), |load| {
+            Timetable::with_frames(shape, load, it.body_lens)?
+                .with_beacon(it.beacon_slots, it.beacon_len)
+        })
+    }
+}
+
+fn choices(save_ms: u64, fence: Option<FenceChoices>) -> Choices {
+    let revision = Choices::REVISION;
+    Choices {
+        revision,
+        save_ms,
+        fence,
+    }
+}
+
+fn saves(timetable: &Timetable) -> u64 {
+    let blocks = timetable.blocks().iter();
+    blocks.filter(|it| it.stage == PhaseKind::Silence).count() as u64
+}
+
+/// Lengthens the radio's frames until they will do, so that a refusal can say what is needed.
+fn on_least_radio(
+    mut load: Load,
+    timetable: impl Fn(Load) -> Option<Timetable>,
+) -> Option<Timetable> {
+    let own = load.radio.max_frame_len;
+    (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
+        load.radio.max_frame_len = len;
+        timetable(load)
+    })
+}
