@@ -53,13 +53,13 @@ pub struct DesignChoices {
     /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25, the least if muffled; more on rough ground]
     #[arg(long, value_name = "DB", value_parser = decibels)]
     deaf_posts: Option<f64>,
-    /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
+    /// How far a relay is heard, if its radio and region allow [default: the scenario's, or 7.78 times the range]
     #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
     reach: Option<f64>,
-    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a seventh of them, and hides less [default: the scenario's, or 0.14]
+    /// The share of relays that may be down with 98% of the floor still served; 0.14 takes a tenth more, and counts 98% with a bad batch [default: the scenario's, or 0.1]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     bears: Option<f64>,
-    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 11 in a canyon]
+    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or about 16 in a long canyon]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(3..=32))]
     colours: Option<u8>,
 }

@@ -226,6 +226,7 @@ impl Fencing {
         if is_kept && self.park.is_empty() {
             return scenario.extend_fence();
         }
+        scenario.relays.thin = None;
         scenario.lay_fence()
     }
 }

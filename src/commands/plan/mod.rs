@@ -279,6 +279,15 @@ fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
         );
     }
     let (wanted_m, reach_m) = (scenario.wanted_design().reach_m, scenario.relay_range_m());
+    if given.has_fence()
+        && scenario.relays.thin != given.relays.thin
+        && reach_m > given.relay_range_m()
+    {
+        eprintln!(
+            "warning: the relays were laid to reach {:.0} m, and must now reach {reach_m:.0} m; give --reach if theirs cannot",
+            given.relay_range_m()
+        );
+    }
     let is_stated = scenario.has_fence() && scenario.relays.relay_range_m.is_some();
     let amplified = scenario.kit().filter(|it| it.amplifier_db > 0.0);
     if is_stated && let Some(kit) = amplified {

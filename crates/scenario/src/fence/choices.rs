@@ -33,6 +33,9 @@ pub enum FenceRule {
 pub struct RelaySettings {
     /// What a listener hears.
     pub rule: Option<FenceRule>,
+    /// Whether the reach and `bears` default to those of the thin fence. One that stands and does not say
+    /// was laid before there was one, and its relays may reach no further than they had to then.
+    pub thin: Option<bool>,
     /// The relays that may lose power round an open cell, with its rovers still hidden.
     pub k: Option<u8>,
     /// Rovers are hidden from posts that are this much deafer than they are. The muffled rule never has less than its default.

@@ -2,11 +2,10 @@
 
 use std::f64::consts::PI;
 
+use quiet_mesh_core::ROVER_SPEED_M_S;
 use quiet_mesh_core::fence::{Design, range_ratio};
-use quiet_mesh_core::{Place, ROVER_SPEED_M_S};
 
-use crate::geometry::place;
-use crate::placer::{Aim, Kit, Region, TOLERANCE};
+use crate::placer::{Aim, Kit, Region, TOLERANCE, within};
 use crate::{Channel, FenceRule, RadioProfile, Scenario};
 
 /// How high antennas are taken to be, unless a scenario says.
@@ -17,6 +16,7 @@ const TALLEST_MAST_M: f64 = 10.0;
 const POLL: (f64, usize) = (1_500.0, 20);
 const SLOW_SLOT_NS: u64 = 5_000_000;
 const SLOW_COLOURS: u8 = 9;
+const THIN_SLOW_COLOURS: u8 = 8;
 /// The colours that are added for the share of the ground round a place that is floor, beyond a quarter.
 const OPEN_COLOURS: f64 = 12.0;
 /// Where powers add, a cell is a whole range wide, and shadows take its rim. So cells must overlap
@@ -26,6 +26,17 @@ const SINR_SERVED: f64 = 0.998;
 const SINR_COLOURS: u8 = 6;
 /// Under the plain rule each failure that is allowed for takes a caller too.
 const PLAIN_K: u8 = 2;
+/// The thin fence's reach, in rovers' ranges. It takes an LR2021 just under 20 dBm, and puts one of the
+/// steps down from it just within a listener's hearing (`journal/the-thinner-fence.md`).
+const THIN_REACH: f64 = 7.78;
+/// It then counts 97% with a bad batch.
+const THIN_BEARS: f64 = 0.1;
+/// Under this much shadowing cells are smaller by a quarter, so that would take too many relays.
+const ROUGH_BEARS: (f64, f64) = (0.15, 0.07);
+/// The thin fence's colours for each rover's range of floor within a cover's reach, and the most.
+const THIN_COLOURS: (f64, f64) = (1.29, 18.0);
+/// In rovers' ranges. A longer floor has a longer table to carry, and so less air to spend on colours.
+const LONG_FLOOR: f64 = 160.0;
 const WIDTH_SAMPLES: usize = 1_000;
 
 impl Scenario {
@@ -65,9 +76,14 @@ impl Scenario {
         let (range_m, scale) = (self.range_m, self.range_m / usual.range_m);
         let poll_s = POLL.0 * self.class.radio.slot_ns(POLL.1) as f64 / 1e9;
         let travel_m = (ROVER_SPEED_M_S * poll_s).ceil().min(range_m / 10.0);
+        let reach_m = if self.is_thin() {
+            THIN_REACH * range_m
+        } else {
+            scale * usual.reach_m
+        };
         let mut design = Design {
             range_m,
-            reach_m: asked.relay_range_m.unwrap_or(scale * usual.reach_m),
+            reach_m: asked.relay_range_m.unwrap_or(reach_m),
             survey_m: asked.survey_error_m.unwrap_or(scale * usual.survey_m),
             travel_m,
             k,
@@ -114,6 +130,10 @@ impl Scenario {
         // These would need over ten relays a kilometre to bear a bad batch.
         match self.is_slow() || self.relays.rule == Some(FenceRule::Plain) {
             true => 0.05,
+            false if self.is_thin() => {
+                let rough = (self.impairments.shadowing / ROUGH_BEARS.0).min(1.0);
+                (100.0 * (THIN_BEARS + rough * (ROUGH_BEARS.1 - THIN_BEARS))).round() / 100.0
+            }
             false => Aim::default().down_share,
         }
     }
@@ -122,19 +142,43 @@ impl Scenario {
     /// cells of one colour would stand so close that guards must part them (`journal/planning-the-thin-fence.md`).
     fn usual_colours(&self, narrow: u8) -> u8 {
         let floor = self.floor();
-        let places = floor.spread(WIDTH_SAMPLES, 0).into_iter().map(place);
-        let (places, radius_m) = (Vec::from_iter(places), 3.0 * self.range_m);
-        let near = |&at: &Place| (places.iter().filter(|it| it.distance(at) < radius_m)).count();
-        let pairs = places.iter().map(near).sum::<usize>() as f64;
-        let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
-        let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
+        let places = floor.spread(WIDTH_SAMPLES, 0);
+        // The share of the floor that lies so near a place of it.
+        let near = |radius_m: f64| {
+            let all = || places.iter().copied();
+            let near = within(all(), all().enumerate(), radius_m);
+            near.iter().map(|it| it.len() - 1).sum::<usize>() as f64
+                / places.len().max(1).pow(2) as f64
+        };
+        let radius_m = 3.0 * self.range_m;
+        let openness = floor.area_m2() * near(radius_m) / (PI * radius_m * radius_m);
+        let more = (OPEN_COLOURS * (openness - 0.25)).round() as u8;
+        // Those of one colour should stand two covers apart as the crow flies, however the floor winds.
+        let range = near(self.range_m).max(1e-9) / 2.0;
+        let cover_m = 0.72 * self.relay_range_m().min(THIN_REACH * self.range_m);
+        let reached = (THIN_COLOURS.0 * near(cover_m) / range).min(THIN_COLOURS.1);
+        let reached = (reached * (LONG_FLOOR * range).min(1.0).powf(0.2)).round() as u8;
         let usual = match self.is_slow() {
-            true => more + narrow.min(SLOW_COLOURS),
+            true => {
+                more + narrow.min(if self.is_thin() {
+                    THIN_SLOW_COLOURS
+                } else {
+                    SLOW_COLOURS
+                })
+            }
+            false if self.is_thin() => reached.max(more + narrow),
             false => more + narrow,
         };
         // A wider margin shrinks the cells, which brings those of one colour closer too.
         let deafer_db = self.wanted_design().deaf_db - Design::default().deaf_db;
         (f64::from(usual) * range_ratio(deafer_db.max(0.0) / 2.0)).round() as u8
+    }
+
+    /// Only covers that pass a listener gain by more reach.
+    fn is_thin(&self) -> bool {
+        self.relays.thin != Some(false)
+            && self.relays.rule != Some(FenceRule::Plain)
+            && self.impairments.channel != Channel::Sinr
     }
 
     fn is_slow(&self) -> bool {

@@ -132,7 +132,7 @@ impl Scenario {
     /// Retires the relays, frees the parked rovers, and takes the schedule of rovers alone.
     pub fn remove_fence(&mut self) {
         self.stations.iter_mut().for_each(Station::leave_fence);
-        (self.class.fence, self.soundings) = Default::default();
+        (self.class.fence, self.soundings, self.relays.thin) = Default::default();
         self.set_ground(self.ground.clone());
     }
 
@@ -271,6 +271,7 @@ impl Scenario {
         let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
         self.moves.retain(|step| !is_parked(step.station));
         self.relays.rule.get_or_insert_default();
+        self.relays.thin.get_or_insert(true);
         self.fit_fence()
     }
 }

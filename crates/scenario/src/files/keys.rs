@@ -74,6 +74,7 @@ impl Keys {
         let mut relays = scenario.relays;
         if scenario.has_fence() {
             relays.rule.get_or_insert_default();
+            relays.thin.get_or_insert(true);
         }
         Keys {
             version: Some(VERSION),

@@ -64,6 +64,8 @@ impl Settings {
         if self.has_old_fence(roster) {
             // Its relays reached little further than rovers.
             scenario.relays.relay_range_m = None;
+        } else if scenario.has_fence() {
+            scenario.relays.thin.get_or_insert(false);
         }
         scenario.runs = keys.runs;
         scenario.antenna_m = keys.antenna_m;

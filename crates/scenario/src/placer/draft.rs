@@ -39,6 +39,8 @@ pub(super) struct Setting {
     pub(super) design: Design,
     pub(super) down_share: f64,
     pub(super) colours: usize,
-    /// If set, every cell is taken to have about this hole, and covers are left out.
-    pub(super) hole_m: Option<f64>,
+    /// What it costs that one failure would bare a deaf post by a cell.
+    pub(super) thin_m2: f64,
+    /// Whether each guard stands for two.
+    pub(super) in_pairs: bool,
 }

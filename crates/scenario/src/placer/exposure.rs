@@ -2,10 +2,11 @@
 
 use geo::{Coord, Vector2DOps};
 use quiet_mesh_core::Place;
-use quiet_mesh_core::fence::{Fence, Index, Step};
+use quiet_mesh_core::fence::{Design, Fence, Index, Step};
 use rayon::prelude::*;
 
 use super::terrain::{Terrain, apart_m, within};
+use super::trial::open_near;
 use crate::geometry::{coord, place};
 
 /// The brief's rival, and the share of the relays that fail in each run once all have answered.
@@ -19,7 +20,7 @@ const ALONE: usize = 1;
 
 /// The rule leaves deaf posts no cover to spare. For those that hear each share of a rover's range, so many
 /// failures are too few to bare one, and to leave it alone with rovers. Three strike together once in 8,000 runs.
-const SHIELDED: [(f64, [usize; 2]); 2] = [(0.9, [1, 3]), (0.8, [1, 2])];
+pub(super) const SHIELDED: [(f64, [usize; 2]); 2] = [(0.9, [1, 3]), (0.8, [1, 2])];
 
 /// A crew's few metres may leave one cell thinner than that. A fence is exposed once it is worth so many.
 const THIN_CELLS: f64 = 1.6;
@@ -29,6 +30,8 @@ const MOST_BARED: f64 = 0.1;
 
 /// In rovers' ranges: from one post that is tried to the next, and from one rover.
 const PITCH: f64 = 0.05;
+/// The posts that are tried on each side of a listener.
+const SIDE: i32 = (2.0 / PITCH) as i32;
 
 /// The times in 300 runs that one of 50 posts can hear a rover on the floor, if 5% of the relays lose
 /// power in each at the worst moment. Each post has the best place in a cell of its own.
@@ -79,13 +82,13 @@ impl Terrain {
             })
         };
         let posts = [(1.0, BARED, MOST_BARED)].into_iter().chain(deaf);
-        posts.filter(|_| is_shielded(fence)).find_map(leak)
+        posts.filter(|_| is_shielded(&fence.design)).find_map(leak)
     }
 
     /// A guard behind each post that would hear rovers once too few relays lose power.
     pub(super) fn shields(&self, fence: &Fence) -> Vec<Coord> {
         let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
-        for (hearing, too_few) in SHIELDED.into_iter().filter(|_| is_shielded(fence)) {
+        for (hearing, too_few) in SHIELDED.into_iter().filter(|_| is_shielded(&fence.design)) {
             let cells = self.thinnest(fence, hearing);
             for (it, nth) in cells.iter().flat_map(|it| [(it, BARED), (it, ALONE)]) {
                 let post = it.posts[nth];
@@ -106,7 +109,7 @@ impl Terrain {
         let at = |it: Index| coord(fence.stations[usize::from(it)].place());
         for open in (0..fence.colours())
             .map(|it| fence.listeners(it))
-            .filter(|_| is_shielded(fence))
+            .filter(|_| is_shielded(&fence.design))
         {
             for &listener in &open {
                 let way = |it| (at(it) - at(listener)).try_normalize();
@@ -156,8 +159,8 @@ fn times(cells: &mut [Thinnest], kind: usize) -> f64 {
 }
 
 /// Other designs have no more than three covers somewhere in every cell.
-fn is_shielded(fence: &Fence) -> bool {
-    fence.design.muffle > 0 && fence.design.k >= 2
+pub(super) fn is_shielded(design: &Design) -> bool {
+    design.muffle > 0 && design.k >= 2
 }
 
 /// The posts in a cell that are most easily bared, and left with no caller too.
@@ -172,6 +175,7 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
     let (range_m, ladder) = (fence.design.range_m, fence.design.ladder());
     let at = |it: Index| coord(fence.stations[usize::from(it)].place());
     let open = fence.listeners(fence.stations[usize::from(listener)].colour?);
+    let open = open_near(fence, listener, &open);
     let opening = fence.cell_on_flat_ground(listener, &open).open(!0).ok()?;
     let (middle, callers) = (at(listener), opening.callers());
     let sound = |it, step| (at(it), hearing * ladder.range_m(step));
@@ -185,37 +189,27 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
         let is_near = apart_m(cover.0, middle) < cover.1 + 2.0 * range_m;
         (is_near && callers.iter().all(|caller| caller.station != it)).then_some(cover)
     };
-    let covers = Vec::from_iter((0..fence.stations.len() as Index).filter_map(cover));
+    let may_cover = |&it: &Index| apart_m(at(it), middle) < fence.design.reach_m + 2.0 * range_m;
+    let near = (0..fence.stations.len() as Index).filter(may_cover);
+    let covers = Vec::from_iter(near.filter_map(cover));
     let mut calls = vec![sound(listener, opening.call)];
     calls.extend(callers.iter().map(|it| sound(it.station, it.call)));
     let invited = (rovers.iter()).filter(|&&it| apart_m(it, middle) <= opening.invitation_m);
     let invited = Vec::from_iter(invited.map(|&it| (it, hearing * range_m)));
 
-    let over = |sounds: &[(Coord, f64)], post: Coord, most| {
-        let heard = sounds
-            .iter()
-            .filter(|it| (it.0 - post).magnitude_squared() <= it.1 * it.1);
-        heard.take(most).count()
-    };
-    let side = (2.0 / PITCH) as i32;
-    let steps = || (-side..=side).map(|it| f64::from(it) * PITCH * range_m);
-    let offsets = steps().flat_map(|x| steps().map(move |y| Coord { x, y }));
-    let earshot_m = opening.invitation_m + hearing * range_m;
     let (mut failures, mut best) = ([usize::from(u8::MAX); 2], [middle; 2]);
-    for offset in offsets.filter(|it| it.magnitude_squared() <= earshot_m * earshot_m) {
-        let post = middle + offset;
-        let covers = over(&covers, post, failures[1]);
-        let calls = over(&calls, post, failures[1] - covers);
-        let fewer = [covers.min(failures[0]), covers + calls];
-        if fewer != failures && over(&invited, post, 1) > 0 {
-            best = [0, 1].map(|it| {
-                if fewer[it] < failures[it] {
-                    post
-                } else {
-                    best[it]
+    let pitch_m = PITCH * range_m;
+    for row in -SIDE..=SIDE {
+        let west = middle + Coord::from([-SIDE, row].map(f64::from)) * pitch_m;
+        let [covers, calls, invited] =
+            [&covers, &calls, &invited].map(|it| over(it, west, pitch_m));
+        for nth in (0..invited.len()).filter(|&it| invited[it] > 0) {
+            for (kind, heard) in [(BARED, covers[nth]), (ALONE, covers[nth] + calls[nth])] {
+                if (heard as usize) < failures[kind] {
+                    failures[kind] = heard as usize;
+                    best[kind] = west + Coord::from([nth as f64 * pitch_m, 0.0]);
                 }
-            });
-            failures = fewer;
+            }
         }
     }
     Some(Thinnest {
@@ -223,4 +217,19 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
         posts: best,
         failures,
     })
+}
+
+/// How many of the `sounds` reach each post of a row, which runs from `west`.
+fn over(sounds: &[(Coord, f64)], west: Coord, pitch_m: f64) -> [i32; 2 * SIDE as usize + 2] {
+    let mut steps = [0; _];
+    let last = steps.len() - 1;
+    for &(at, radius_m) in sounds {
+        if let squared @ 0.0.. = radius_m * radius_m - (at.y - west.y).powi(2) {
+            let past = |x: f64| (((at.x + x - west.x) / pitch_m + 1.0) as usize).min(last);
+            steps[past(-squared.sqrt())] += 1;
+            steps[past(squared.sqrt())] -= 1;
+        }
+    }
+    (1..=last).for_each(|it| steps[it] += steps[it - 1]);
+    steps
 }

@@ -1,5 +1,6 @@
 //! The floor that a draft is expected to lose, kept up to date as single stations change.
 
+use std::iter::zip;
 use std::rc::Rc;
 
 use geo::Coord;
@@ -8,18 +9,20 @@ use wide::f32x8;
 
 use super::TOLERANCE;
 use super::draft::{Setting, Spot};
-use super::odds::{Cover, Misses, Odds};
+use super::odds::{Cover, Misses, Odds, Rim};
 use super::partings::Partings;
 use super::terrain::{Tile, apart_m, inverted, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
-const LEASHES: [f64; 2] = [0.2, 0.8];
+const LEASHES: [f64; 2] = [0.2, 1.6];
+
+/// A guard keeps this many of those from any other station.
+const APART: f64 = 0.2;
 
 pub(super) struct Forecast {
     design: Design,
     down_share: f32,
     odds: Odds,
-    weighs_covers: bool,
     spots: Vec<Spot>,
     anchors: Vec<Coord>,
     /// The stations that may come within each one's reach, and the listeners among them.
@@ -28,7 +31,12 @@ pub(super) struct Forecast {
     colours: usize,
     /// By station and colour: the distances to the two nearest open listeners, or the reach.
     limits_m: Vec<[f32; 2]>,
-    cells: Vec<Misses>,
+    /// Each cell's misses, and the chance that it is [thin](Odds::thin).
+    cells: Vec<(Misses, f32)>,
+    /// What that costs.
+    thin_m2: f64,
+    in_pairs: bool,
+    rims: Vec<Rim>,
     tiles: Rc<[Tile]>,
     /// The listeners that may serve each tile, and the reverse.
     servers: Vec<Vec<usize>>,
@@ -48,7 +56,7 @@ pub(super) struct Forecast {
 struct Undo {
     spot: Option<(usize, Spot)>,
     limits_m: Vec<(usize, [f32; 2])>,
-    cells: Vec<(usize, Misses)>,
+    cells: Vec<(usize, (Misses, f32))>,
     costs: Vec<(usize, f32)>,
     /// The number of the change, and the last one that touched each cell and each tile.
     change: u32,
@@ -58,16 +66,13 @@ struct Undo {
 
 impl Forecast {
     pub(super) fn new(setting: Setting, spots: Vec<Spot>, tiles: Rc<[Tile]>) -> Self {
-        let (design, colours, hole_m) = (setting.design, setting.colours, setting.hole_m);
+        let (design, colours) = (setting.design, setting.colours);
         let odds = Odds::new(&design, setting.down_share);
         let anchors = Vec::from_iter(spots.iter().map(|it| it.at));
         let all = || anchors.iter().copied().enumerate();
         let listens = |it: &usize| spots[*it].colour.is_some();
         let sight_m = design.reach_m + (LEASHES[0] + LEASHES[1]) * design.range_m;
-        let near = match hole_m {
-            None => within(anchors.iter().copied(), all(), sight_m),
-            Some(_) => vec![Vec::new(); spots.len()],
-        };
+        let near = within(anchors.iter().copied(), all(), sight_m);
         let leeway_m = f64::from(odds.furthest_m()) + LEASHES[0] * design.range_m;
         let mut servers = within(
             tiles.iter().map(|it| it.middle),
@@ -84,12 +89,14 @@ impl Forecast {
             design,
             down_share: setting.down_share as f32,
             odds,
-            weighs_covers: hole_m.is_none(),
             near_listeners: near.iter().map(listeners).collect(),
             near,
             colours,
             limits_m: Vec::new(),
-            cells: vec![odds.usual(hole_m.unwrap_or(1.0) as f32); spots.len()],
+            cells: vec![Default::default(); spots.len()],
+            thin_m2: setting.thin_m2,
+            in_pairs: setting.in_pairs,
+            rims: Vec::new(),
             tiles: tiles.clone(),
             servers,
             served,
@@ -109,6 +116,7 @@ impl Forecast {
         it.limits_m = pairs
             .map(|nth| it.limit_m(nth / colours, nth % colours))
             .collect();
+        it.rims = (0..it.spots.len()).map(|nth| it.rim(nth)).collect();
         (0..it.spots.len()).for_each(|listener| it.work_out(listener));
         it.costs = (0..tiles.len()).map(|nth| it.cost(nth)).collect();
         it
@@ -134,9 +142,20 @@ impl Forecast {
 
     /// The floor that is lost on average, in square metres.
     pub(super) fn lost_m2(&self) -> f64 {
-        let lost =
-            |(nth, it): (usize, &Tile)| f64::from((it.area_m2 * self.chances(nth).0).reduce_add());
-        self.tiles.iter().enumerate().map(lost).sum()
+        self.lost_at(1.0)
+    }
+
+    /// About what one more listener would win if all were spaced anew, which brings them closer.
+    pub(super) fn listener_m2(&self) -> f64 {
+        let listeners = self.spots.iter().filter_map(Spot::open_in).count();
+        (self.lost_at(1.02) - self.lost_at(0.98)) / 0.04 / listeners.max(1) as f64
+    }
+
+    /// If every distance to a listener were so many times as long.
+    fn lost_at(&self, scale: f32) -> f64 {
+        let lost = |(nth, it): (usize, &Tile)| it.area_m2 * self.chances(nth, scale).0;
+        let tiles = self.tiles.iter().enumerate();
+        tiles.map(|it| f64::from(lost(it).reduce_add())).sum()
     }
 
     /// How far a station may move from where this forecast found it.
@@ -146,6 +165,13 @@ impl Forecast {
 
     pub(super) fn may_move(&self, station: usize, to: Coord) -> bool {
         apart_m(self.anchors[station], to) < self.leash_m(station)
+    }
+
+    /// Whether another stands so near `to` that one mishap would take both.
+    pub(super) fn is_crowded(&self, station: usize, to: Coord) -> bool {
+        let others = self.near[station].iter().filter(|&&it| it != station);
+        let mut others = others.map(|&it| self.spots[it]).filter(|it| it.stands);
+        others.any(|it| apart_m(it.at, to) < APART * self.design.range_m)
     }
 
     /// What a change would cost if no cell's odds followed, which takes a fiftieth of the time to find.
@@ -180,7 +206,8 @@ impl Forecast {
         }
         undo.cells.iter().for_each(|it| self.work_out(it.0));
         let mut change_m2 = 0.0;
-        for &(listener, ..) in &undo.cells {
+        for &(listener, (_, was_thin)) in &undo.cells {
+            change_m2 += self.thin_m2 * f64::from(self.cells[listener].1 - was_thin);
             for &tile in &self.served[listener] {
                 if std::mem::replace(&mut undo.tile_seen[tile], undo.change) != undo.change {
                     let (old, new) = (self.costs[tile], self.cost(tile));
@@ -291,13 +318,53 @@ impl Forecast {
             .filter(|it| it.1 < 2.2 * self.design.range_m)
     }
 
+    fn rim(&self, listener: usize) -> Rim {
+        if self.thin_m2 == 0.0 || self.spots[listener].colour.is_none() {
+            return Rim::default();
+        }
+        let middle = self.spots[listener].at;
+        let ways = self.near_listeners[listener].iter();
+        // With its angle doubled, a way and its opposite agree.
+        let doubled = |it: Coord| Coord::from([it.x * it.x - it.y * it.y, 2.0 * it.x * it.y]);
+        let line = ways.fold(Coord::zero(), |sum, &it| {
+            sum + doubled(self.spots[it].at - middle)
+        });
+        let floor = self.served[listener].iter().flat_map(|&nth| {
+            let (at, [x, y]) = (middle - self.tiles[nth].middle, self.tiles[nth].offsets_m);
+            zip((x - at.x as f32).to_array(), (y - at.y as f32).to_array())
+        });
+        let invited = floor.filter(|(x, y)| x * x + y * y < self.odds.furthest_m().powi(2));
+        Rim::of(invited.map(Into::into), line.y.atan2(line.x) as f32 / 2.0)
+    }
+
+    /// The listeners, each with how far it invites on average.
+    pub(super) fn invitations(&self) -> Vec<(Coord, f64)> {
+        let open = self
+            .spots
+            .iter()
+            .zip(&self.cells)
+            .filter(|it| it.0.open_in().is_some());
+        Vec::from_iter(open.map(|(spot, cell)| (spot.at, self.odds.mean_m(&cell.0))))
+    }
+
+    /// The listeners, each with the chance that its cell is thin.
+    pub(super) fn thin_cells(&self) -> impl Iterator<Item = (Coord, f64)> {
+        let cells = self.spots.iter().zip(&self.cells);
+        cells.map(|(spot, cell)| (spot.at, cell.1.into()))
+    }
+
     fn work_out(&mut self, listener: usize) {
-        if !self.weighs_covers || self.spots[listener].open_in().is_none() {
+        if self.spots[listener].open_in().is_none() {
+            self.cells[listener].1 = 0.0;
             return;
         }
         let mut covers = std::mem::take(&mut self.covers);
         covers.clear();
-        covers.extend((self.near[listener].iter()).filter_map(|&it| self.cover(listener, it)));
+        for &station in &self.near[listener] {
+            let cover = self.cover(listener, station);
+            covers.extend(cover);
+            covers.extend(cover.filter(|_| self.in_pairs && self.spots[station].colour.is_none()));
+        }
         let wanted = match self.design.callers {
             0 => 0,
             it => usize::from(it) + SPARE_CALLERS,
@@ -317,12 +384,14 @@ impl Forecast {
         }
         let rivals_m = self.rivals(listener).map(|it| it.1);
         let rival_m = rivals_m.fold(f64::INFINITY, f64::min);
-        self.cells[listener] = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
+        let misses = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
+        let thin = (self.thin_m2 > 0.0).then(|| self.odds.thin(&covers, &self.rims[listener]));
+        self.cells[listener] = (misses, thin.unwrap_or(0.0));
         self.covers = covers;
     }
 
     /// The chance that each sample is not served, and that its best cell misses it while it is up.
-    fn chances(&self, nth: usize) -> (f32x8, f32x8) {
+    fn chances(&self, nth: usize, scale: f32) -> (f32x8, f32x8) {
         let (down, tile) = (self.down_share, &self.tiles[nth]);
         let [mut all_fail, mut all_miss, mut least] = [f32x8::ONE; 3];
         for &listener in &self.servers[nth] {
@@ -332,7 +401,7 @@ impl Forecast {
                 let (x, y) = (x - at.x as f32, y - at.y as f32);
                 let miss = self
                     .odds
-                    .miss(&self.cells[listener], (x * x + y * y).sqrt());
+                    .miss(&self.cells[listener].0, (x * x + y * y).sqrt() * scale);
                 all_fail *= miss * (1.0 - down) + down;
                 all_miss *= miss;
                 least = least.fast_min(miss);
@@ -343,7 +412,7 @@ impl Forecast {
     }
 
     fn cost(&self, nth: usize) -> f32 {
-        let ((lost, miss), tile) = (self.chances(nth), &self.tiles[nth]);
+        let ((lost, miss), tile) = (self.chances(nth, 1.0), &self.tiles[nth]);
         let gap = (miss - 0.1).fast_max(f32x8::ZERO);
         (tile.area_m2 * lost + tile.stake_m2 * gap * gap).reduce_add()
     }
@@ -374,7 +443,8 @@ mod tests {
             design: Design::reference(2),
             down_share: 0.05,
             colours: 8,
-            hole_m: None,
+            thin_m2: 0.0,
+            in_pairs: false,
         };
         let mut kept = Forecast::new(setting, spots.collect(), tiles.clone());
         let total = |it: &Forecast| it.costs.iter().map(|&it| f64::from(it)).sum::<f64>();

@@ -1,8 +1,9 @@
 //! Places the fence: listeners along the floor, guards beside it, and the listeners' colours.
 //!
 //! A fence follows from a [`Terrain`], a [`Design`] and an [`Aim`] alone, and the same ones always
-//! give the same fence. A search lays it by a smooth forecast of the floor that it would lose. The
-//! core's rule then judges it, and the search goes on until the rule is content.
+//! give the same fence. Listeners are spaced evenly, and a search places the guards by a smooth forecast
+//! of the floor that would be lost. The core's rule then judges the fence, and the search goes on until
+//! the rule is content.
 //!
 //! ```
 //! use quiet_mesh_core::fence::Design;
@@ -25,6 +26,7 @@ mod kit;
 mod odds;
 mod partings;
 mod search;
+mod spacing;
 mod terrain;
 mod trial;
 
@@ -51,16 +53,15 @@ impl Terrain {
     pub fn lay(&self, design: Design, aim: &Aim) -> Result<Laid> {
         self.check(design, aim)?;
         let search = Search::new(self, design, aim, &[]);
-        let listeners = search.listeners();
 
         let mut colours = *aim.colours.start();
-        let mut best = search.drafted(&listeners, colours);
+        let mut best = search.drafted(colours);
 
         let mut least = best.judged_loss();
         // Colours cost air time, so they come only where a fifth more stations would not do.
         while best.is_hopeless(least / 2.0) && colours < *aim.colours.end() {
             colours = (colours + colours.div_ceil(4)).min(*aim.colours.end());
-            let mut wider = search.drafted(&listeners, colours);
+            let mut wider = search.drafted(colours);
             // Where a keep-out area is at fault, more colours are no cure.
             let lost = wider.judged_loss();
             if lost < 0.75 * least {

@@ -4,16 +4,22 @@
 //! equal fences apart, and a cover that nearly helps counts for nothing. This averages over who is
 //! down in one pass, with the covers' edges blurred. It only steers: the rule judges the result.
 
+use std::f32::consts::TAU;
+use std::iter::zip;
+
 use quiet_mesh_core::fence::{Design, ROLL, range_ratio};
 use wide::f32x8;
 
+use super::exposure::{SHIELDED, is_shielded};
+
 /// The holes at which the odds are worked out, as shares of a rover's range.
-const HOLES: [f32; 5] = [0.055, 0.095, 0.15, 0.25, 0.5];
+const HOLES: [f32; 6] = [0.055, 0.095, 0.15, 0.22, 0.32, 0.5];
 /// What stands in for them at a muffled listener: a raise in dB, and the share of a rover's range that
 /// the invitation stays under its hearing. That blurs its edge by how far off the crew may lay it.
 const RAISES: [(f64, f32); HOLES.len()] = [
-    (0.5, 0.015),
-    (1.75, 0.01),
+    (0.5, 0.01),
+    (1.0, 0.005),
+    (1.75, 0.005),
     (4.0, 0.01),
     (7.5, 0.01),
     (7.5, 0.2),
@@ -25,6 +31,8 @@ const BLUR: f32 = 0.04;
 const SLIGHT: f32 = 3e-4;
 /// The same for a raise, since the next one misses about a tenth as often.
 const SELDOM: f32 = 0.015;
+/// Most cells that are thin by no more than this chance turn out to be sound.
+const DOUBT: f32 = 0.5;
 const LANES: usize = 8;
 
 /// A station's cover, seen from a listener at the origin.
@@ -37,8 +45,50 @@ pub(super) struct Cover {
 }
 
 /// The chance that a live listener's invitation misses a rover, by the rover's distance.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Misses([f32; HOLES.len()]);
+
+/// How far a cell's floor goes from its listener.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rim {
+    /// Across the line of the fence. Covers come from along it, so they are thinnest there.
+    aside_m: f32,
+    /// Sixteen ways, and the place of the floor that lies furthest each way.
+    ways: [[f32x8; 2]; 2],
+    places: [[f32x8; 2]; 2],
+}
+
+impl Rim {
+    /// The fence runs at the angle `line`.
+    pub(super) fn of(floor: impl Iterator<Item = [f32; 2]>, line: f32) -> Rim {
+        let angles = f32x8::from_array(std::array::from_fn(|it| TAU / 16.0 * it as f32));
+        let (north, east) = angles.sin_cos();
+        let mut rim = Rim {
+            ways: [[east, north], [-east, -north]],
+            ..Rim::default()
+        };
+        let (north, east) = line.sin_cos();
+        for [x, y] in floor {
+            rim.aside_m = rim.aside_m.max((y * east - x * north).abs());
+            for ([east, north], [xs, ys]) in zip(rim.ways, &mut rim.places) {
+                let is_further = (east * (x - *xs) + north * (y - *ys)).simd_gt(f32x8::ZERO);
+                [*xs, *ys] = [(x, *xs), (y, *ys)].map(|it| is_further.blend(it.0.into(), it.1));
+            }
+        }
+        rim
+    }
+
+    /// The furthest posts that hear an invited rover.
+    fn posts(&self, invite_m: f32, earshot_m: f32) -> impl Iterator<Item = [f32x8; 2]> {
+        zip(self.ways, self.places).map(move |([east, north], [x, y])| {
+            let invited = share(invite_m / (x * x + y * y + 1e-3).sqrt());
+            [
+                x * invited + east * earshot_m,
+                y * invited + north * earshot_m,
+            ]
+        })
+    }
+}
 
 /// What the odds take from a design.
 #[derive(Clone, Copy)]
@@ -46,6 +96,7 @@ pub(super) struct Odds {
     up: f32,
     /// The deafest posts that the design withstands, and then ordinary ones if they ask for more.
     threats: [Option<Threat>; 2],
+    is_shielded: bool,
     callers: usize,
     needs_covers: bool,
     range_m: f32,
@@ -98,6 +149,14 @@ impl Odds {
         };
         let deaf = threat(design.deaf_k, design.deaf_db);
         let raises = (design.muffle > 0).then(|| RAISES.map(|it| range_ratio(it.0) as f32));
+        // An invitation is a whole step. Raises are too, so at a muffled listener each loses as much by that.
+        let (ladder, heard_m) = (
+            design.ladder(),
+            design.range_m * design.hearing(2) - design.travel_m,
+        );
+        let invitation = ladder.short_of(heard_m).filter(|_| design.muffle > 0);
+        let stepped =
+            invitation.map_or(step.powf(-0.5), |it| (ladder.range_m(it) / heard_m) as f32);
         let invite_m = |nth: usize| {
             let hole = nth.checked_sub(1).map_or(0.0, |it| HOLES[it]);
             let heard = match (raises, design.hearing(0) as f32) {
@@ -106,7 +165,7 @@ impl Odds {
                 (Some(raises), muffled) => muffled / raises[nth - 1] - RAISES[nth - 1].1,
             };
             // They must fall, however little is left.
-            ((range_m * heard - design.travel_m as f32) / step.sqrt())
+            ((range_m * heard - design.travel_m as f32) * stepped)
                 .max(range_m * 0.05 * (1.0 - hole))
         };
         let over = i32::from(design.muffle) - i32::from(design.backoff) - 1;
@@ -116,6 +175,7 @@ impl Odds {
                 Some(deaf),
                 (design.deaf_k < design.k).then(|| threat(design.k, 0.0)),
             ],
+            is_shielded: is_shielded(design),
             needs_covers: !design.powers_add,
             callers: design.callers.into(),
             range_m,
@@ -131,12 +191,16 @@ impl Odds {
         }
     }
 
-    /// A cell whose hole is about `hole_m`, for placing listeners before there are guards.
-    pub(super) fn usual(&self, hole_m: f32) -> Misses {
-        let left_m = |nth: usize| self.range_m - self.invites_m[nth + 1];
-        Misses(std::array::from_fn(|it| {
-            1.0 / (1.0 + (left_m(it) / hole_m).powi(4))
-        }))
+    /// About how far a cell of a good fence invites.
+    pub(super) fn usual_m(&self) -> f64 {
+        self.invites_m[if self.needs_covers { 2 } else { 1 }].into()
+    }
+
+    /// How far a cell invites on average, while it is open.
+    pub(super) fn mean_m(&self, Misses(misses): &Misses) -> f64 {
+        let shut = misses[HOLES.len() - 1].min(0.9);
+        let short_m = |it: usize| (misses[it - 1] - shut).max(0.0) / self.slopes[it];
+        (self.invites_m[1] - (1..HOLES.len()).map(short_m).sum::<f32>() / (1.0 - shut)).into()
     }
 
     fn cover_m(&self, cover: &Cover, raise: f32) -> f32 {
@@ -203,6 +267,53 @@ impl Odds {
             misses = std::array::from_fn(|it| either(misses[it], own[it]));
         }
         Misses(misses)
+    }
+
+    /// The chance that too few covers lie over a deaf post by the cell's floor, while all are up. A
+    /// listener raises no more than it must, so a lone guard can make that worse.
+    pub(super) fn thin(&self, covers: &[Cover], rim: &Rim) -> f32 {
+        let (true, Some(raises), Some(deaf)) = (self.is_shielded, self.raises, self.threats[0])
+        else {
+            return 0.0;
+        };
+        let fill = |discs: &mut Discs, raise, hearing| {
+            discs.count = 0;
+            for cover in covers.iter().skip(self.callers) {
+                self.add(discs, cover, raise, hearing, 1.0);
+            }
+        };
+        let (mut discs, mut left, mut thin) = (Discs::default(), 1.0_f32, 0.0);
+        for (raise, &[invite_m, next_m]) in zip(raises, self.invites_m[1..].array_windows()) {
+            let mut bared = 0.0_f32;
+            for (hearing, [_, too_few]) in SHIELDED {
+                // A cover is half a step longer than it proves, on average.
+                fill(&mut discs, raise, hearing as f32 * self.step.sqrt());
+                let earshot_m = hearing as f32 * self.range_m;
+                // The outermost posts hear no caller.
+                let called_m = hearing as f32 * invite_m + earshot_m - self.error_m / 2.0;
+                let posts = rim.posts(invite_m, earshot_m);
+                bared = posts
+                    .map(|it| discs.uncalled(too_few, it, called_m))
+                    .fold(bared, f32::max);
+            }
+            let post_m = SHIELDED[1].0 as f32 * self.range_m + rim.aside_m;
+            let across = [0.6, 1.0].map(|it| discs.weak(1, [0.0; 2], it * post_m, 0.0));
+            bared = across.into_iter().fold(bared, f32::max);
+            if bared < SELDOM {
+                break;
+            }
+            // It keeps a raise as long as it invites further than it would at the next.
+            fill(&mut discs, raise, deaf.hearing);
+            let goes_on = discs
+                .weak(deaf.k, [0.0; 2], self.range_m + next_m, 0.0)
+                .min(left);
+            thin += bared * (left - goes_on);
+            left = goes_on;
+            if left < SELDOM {
+                break;
+            }
+        }
+        (thin - DOUBT).max(0.0) / (1.0 - DOUBT)
     }
 
     /// The chance that a muffled listener cannot invite so far at this raise.
@@ -316,6 +427,18 @@ fn share(it: f32x8) -> f32x8 {
 }
 
 impl Discs {
+    /// The chance that one of these posts is `beyond_m` from the origin, and under `too_few` covers or fewer.
+    fn uncalled(&self, too_few: usize, [xs, ys]: [f32x8; 2], beyond_m: f32) -> f32 {
+        let mut covers = f32x8::ZERO;
+        for nth in 0..self.count {
+            let (x, y) = (xs - self.x[nth], ys - self.y[nth]);
+            covers += share((self.outer[nth] - x * x - y * y) * self.slope[nth]);
+        }
+        let is_far = (xs * xs + ys * ys).simd_gt(f32x8::splat(beyond_m * beyond_m));
+        let lacking = share((too_few + 1) as f32 - covers) & is_far;
+        lacking.to_array().into_iter().fold(0.0, f32::max)
+    }
+
     fn weak(&self, k: u8, middle: [f32; 2], radius_m: f32, beyond_m: f32) -> f32 {
         let broken = [
             Self::broken::<1>,

@@ -1,4 +1,4 @@
-//! Moves, adds and takes away stations, one at a time, by the forecast.
+//! Finds how many listeners a fence needs, and moves, adds and takes away single stations, by the forecast.
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -6,19 +6,20 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::{Result, ensure};
-use geo::{Coord, MultiPolygon};
+use geo::{Coord, MultiPolygon, Vector2DOps};
 use quiet_mesh_core::Place;
 use quiet_mesh_core::fence::{Design, Fence, Station};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use rstar::RTree;
 
 use super::draft::{Setting, Spot};
+use super::exposure::is_shielded;
 use super::forecast::Forecast;
+use super::odds::Odds;
 use super::partings::Partings;
-use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles, within};
+use super::spacing::Spacing;
+use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
 use crate::geometry::{coord, place};
 use crate::walk::walking_order;
@@ -27,20 +28,18 @@ use crate::walk::walking_order;
 const PITCH: f64 = 0.15;
 /// The search takes sets of samples in turn, so that no station settles into the gaps of one.
 const SAMPLE_SETS: usize = 8;
-/// The sets of listeners that are tried, ever thinner. Each is laid for a hole, as a share of a rover's
-/// range, and for the part of the allowed loss that goes to listeners being down or too far away.
-const PLAIN_SETS: [(f64, f64); 4] = [(0.2, 0.6), (0.16, 0.6), (0.13, 0.6), (0.105, 0.6)];
-const MUFFLED_SETS: [(f64, f64); 4] = [(0.1, 0.45), (0.1, 0.6), (0.1, 0.75), (0.1, 0.9)];
 /// From the floor to a first row of guards, as shares of the reach.
 const OFFSETS: [f64; 5] = [0.2, 0.32, 0.45, 0.58, 0.72];
-/// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
-const HEAT: f64 = 0.05;
-/// In such shares: what a listener's move must gain, and how far out a glance at a move may be.
+/// In stations' shares of the allowed loss: what a listener's move must gain, and how far out a glance at a move may be.
 const LEAST_GAIN: f64 = 0.1;
 const GLANCE: f64 = 0.03;
 /// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
-const PARTING: f64 = 25.0;
-/// A verdict is good to about 4% of the loss, so the rule must find this share of what is allowed.
+const PARTING: f64 = 18.0;
+/// What a cell costs that [`Search::shield`] would give a guard. One guard often mends several.
+const THIN: f64 = 2.0;
+/// The most that a listener is taken to win. A draft that has too few must not lose its guards for that.
+const DEAREST: f64 = 6.0;
+/// A verdict is good to about 4% of the loss, so a search aims at this share of what is allowed.
 const MARGIN: f64 = 0.96;
 
 #[derive(Clone)]
@@ -49,6 +48,7 @@ pub(super) struct Search<'a> {
     aim: &'a Aim,
     /// The terrain, less the floor that no listener can get near.
     servable: Rc<Terrain>,
+    spacing: Rc<Spacing<'a>>,
     setting: Setting,
     /// The stations that stand already. They are the first of `spots`, and never change.
     standing: &'a [Station],
@@ -60,6 +60,8 @@ pub(super) struct Search<'a> {
     allowed_m2: f64,
     /// The forecast's loss over the rule's, at the last verdict.
     bias: f64,
+    /// The guards beyond the ends of rows. The forecast does not know what they are for, so they stay.
+    backstops: Vec<Coord>,
     rng: StdRng,
 }
 
@@ -76,14 +78,17 @@ impl<'a> Search<'a> {
         let spots = Vec::from_iter(standing.iter().map(spot));
         let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
         let allowed_share = servable.allowed_loss(aim, design.range_m);
+        let invite_m = Odds::new(&design, aim.down_share).usual_m();
         Search {
+            spacing: Spacing::new(terrain, &servable, invite_m, aim.down_share).into(),
             terrain,
             aim,
             setting: Setting {
                 design,
                 down_share: aim.down_share,
                 colours,
-                hole_m: None,
+                thin_m2: 0.0,
+                in_pairs: false,
             },
             standing,
             spots,
@@ -92,92 +97,59 @@ impl<'a> Search<'a> {
             allowed_m2: allowed_share * servable.floor.area_m2(),
             servable,
             bias: 1.0,
+            backstops: Vec::new(),
             rng: StdRng::seed_from_u64(0),
         }
     }
 
-    /// Spreads too many listeners, and thins them before there are guards. Returns their
-    /// places after each thinning, evened out and as they were.
-    pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
-        let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
-        let floor = self.samples[0].0.iter();
-        let mut places = Vec::from_iter(floor.map(|it| self.terrain.footing(it.at)));
-        places.shuffle(&mut alone.rng);
-        let mut taken = RTree::new();
-        for at in places {
-            let near = taken.locate_within_distance([at.x, at.y], (0.4 * range_m).powi(2));
-            if near.count() == 0 {
-                taken.insert([at.x, at.y]);
-                alone.spots.push(Spot::new(at, Some(0)));
-            }
-        }
-        let muffles = self.setting.design.muffle > 0;
-        let sets = if muffles { MUFFLED_SETS } else { PLAIN_SETS };
-        let thinned = sets.map(|(hole, part)| {
-            (alone.setting.hole_m, alone.allowed_m2) =
-                (Some(hole * range_m), part * self.allowed_m2);
-            alone.improve(20, HEAT);
-            Vec::from_iter(alone.spots.iter().map(|it| it.at))
-        });
-        let evened = thinned.clone().map(|mut places| {
-            (0..2 * SAMPLE_SETS).for_each(|turn| self.even_out(&mut places, turn));
-            places
-        });
-        [evened, thinned].concat()
+    /// So many listeners, evenly spaced and in their colours.
+    fn listeners(&self, count: usize, earlier: &[(Coord, f64)]) -> Vec<Spot> {
+        let places = self.spacing.places(count, earlier);
+        let given = colours::share_out(&places, self.setting.colours, self.setting.design.range_m);
+        Vec::from_iter(zip(places, given).map(|(at, it)| Spot::new(at, Some(it))))
     }
 
-    /// Moves each listener to the middle of the floor that is nearest to it. An uneven row serves as
-    /// much floor, but its cells cover each other less.
-    fn even_out(&self, places: &mut [Coord], turn: usize) {
-        let floor = self.samples[turn % SAMPLE_SETS].0.iter().map(|it| it.at);
-        let listeners = places.iter().copied().enumerate();
-        let near = within(floor.clone(), listeners, self.setting.design.range_m);
-        // Its own place weighs as six samples, which damps their noise.
-        let mut sums = Vec::from_iter(places.iter().map(|&it| (it * 6.0, 6.0)));
-        for (at, near) in zip(floor, near) {
-            let away = |it: &usize| apart_m(places[*it], at).to_bits();
-            if let Some(it) = near.into_iter().min_by_key(away) {
-                sums[it] = (sums[it].0 + at, sums[it].1 + 1.0);
+    /// A rough fence with so many colours. A lone guard often wins little, so they start in rows.
+    ///
+    /// Where deaf posts need two covers, a lone guard even does harm: the listeners near it raise less,
+    /// and it is then all that covers their posts. So guards are first placed in pairs.
+    pub(super) fn drafted(&self, colours: u8) -> Self {
+        let (mut draft, design) = (self.clone(), &self.setting.design);
+        (draft.setting.colours, draft.setting.in_pairs) = (colours.into(), is_shielded(design));
+        let listeners = draft.listeners(self.spacing.count(0.75 * self.allowed_share), &[]);
+        draft.spots.clone_from(&listeners);
+        draft.backstops = draft.servable.backstops(&draft.fence());
+        let mut least = f64::INFINITY;
+        for offset_m in OFFSETS.map(|it| it * design.reach_m) {
+            // Covers must reach two ranges out, which takes several rows if they are short.
+            let rows = 1..=(1.5 * design.range_m / offset_m).round().max(1.0) as u8;
+            let around = |nth| self.servable.around(f64::from(nth) * offset_m);
+            let rows = MultiPolygon::from_iter(rows.flat_map(around));
+            draft.try_guards(&listeners, &rows, &mut least);
+        }
+        (draft.spots).extend(draft.backstops.iter().map(|&at| Spot::new(at, None)));
+        draft.balance(9);
+        if std::mem::take(&mut draft.setting.in_pairs) {
+            for nth in draft.free() {
+                if let Spot {
+                    at, colour: None, ..
+                } = draft.spots[nth]
+                {
+                    let way = offset(1.0, &mut draft.rng)
+                        .try_normalize()
+                        .unwrap_or_default();
+                    let at = self.terrain.footing(at + way * 0.3 * design.range_m);
+                    draft.spots.push(Spot::new(at, None));
+                }
             }
         }
-        zip(places, sums).for_each(|(it, (sum, count))| *it = self.terrain.footing(sum / count));
-    }
-
-    /// The cheapest of those sets of listeners, with colours and guards, and roughly improved.
-    /// More listeners bear larger holes, and so need fewer guards.
-    pub(super) fn drafted(&self, listeners: &[Vec<Coord>], colours: u8) -> Self {
-        let (mut draft, mut least) = (self.clone(), f64::INFINITY);
-        draft.setting.colours = colours.into();
-        let (range_m, reach_m) = (self.setting.design.range_m, self.setting.design.reach_m);
-        // Covers must reach two ranges out, which takes several rows if they are short.
-        let rows = OFFSETS.map(|share| {
-            let rows = 1..=(1.5 * range_m / (share * reach_m)).round().max(1.0) as u8;
-            let around = |nth| self.servable.around(f64::from(nth) * share * reach_m);
-            MultiPolygon::from_iter(rows.flat_map(around))
-        });
-        let coloured = |places: &Vec<Coord>| {
-            let given = colours::share_out(places, colours.into(), range_m);
-            Vec::from_iter(zip(places, given).map(|(&at, it)| Spot::new(at, Some(it))))
-        };
-        // One set chooses the rows for all.
-        let mut sets = Vec::from_iter(listeners.iter().map(coloured));
-        let (middle, mut best) = (sets.remove(1), &rows[0]);
-        for rows in &rows {
-            if draft.try_guards(&middle, rows, &mut least) {
-                best = rows;
-            }
-        }
-        sets.iter()
-            .for_each(|it| _ = draft.try_guards(it, best, &mut least));
-        draft.improve(5, HEAT);
         draft
     }
 
     /// Tries guards ever closer along `rows`, and keeps any draft that promises to end with fewer
-    /// stations than `least`. Returns whether it kept one.
-    fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) -> bool {
-        let before = *least;
-        let mut spacing_m = 2.0 * self.setting.design.reach_m;
+    /// stations than `least`.
+    fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) {
+        let mut spacing_m = self.setting.design.reach_m;
         while spacing_m > 0.4 * self.setting.design.range_m {
             let guards = along(rows, spacing_m, 0.5).into_iter();
             let guards = guards.map(|at| Spot::new(self.terrain.footing(at), None));
@@ -188,13 +160,57 @@ impl<'a> Search<'a> {
             let lost_m2 = self.forecast(spots.clone()).lost_m2();
             let served = (1.0 - lost_m2 / self.servable.floor.area_m2()).max(1e-3);
             let excess = (lost_m2 / self.allowed_m2).max(1.0);
-            let promise = spots.len() as f64 * excess.powf(0.6) / served;
+            let promise = spots.len() as f64 * excess.powf(0.3) / served;
             if promise < *least {
                 (*least, self.spots) = (promise, spots);
             }
-            spacing_m *= excess.powf(-0.6).clamp(0.75, 0.93);
+            spacing_m *= 0.8;
         }
-        *least < before
+    }
+
+    /// Gives a new fence the listeners with which it loses what is allowed, and each guard that wins
+    /// more than another of those would.
+    fn balance(&mut self, rounds: usize) {
+        for round in (0..rounds).rev() {
+            if round % 3 == 1 {
+                self.recount();
+            }
+            let (mut forecast, share_m2) =
+                (self.wary_forecast(self.spots.clone()), self.share_m2());
+            let price_m2 = forecast.listener_m2().clamp(share_m2, DEAREST * share_m2);
+            let price_m2 = price_m2 * if self.setting.in_pairs { 2.0 } else { 1.0 };
+            self.thin(&mut forecast, self.guards(), price_m2, f64::INFINITY);
+            self.spots = forecast.standing();
+            self.spots = self.thickened(forecast, price_m2, 0.0).standing();
+            let mut forecast = self.wary_forecast(self.spots.clone());
+            let heat_m2 = share_m2 * round as f64 / rounds as f64;
+            self.shake(&mut forecast, self.guards().repeat(8), heat_m2);
+            self.spots = forecast.standing();
+        }
+    }
+
+    /// Spaces more listeners or fewer. Where covers are what lacks, more would not help.
+    fn recount(&mut self) {
+        let forecast = self.forecast(self.spots.clone());
+        let guards = self.spots.iter().copied().filter(|it| it.colour.is_none());
+        let count = (self.spots.len() - guards.clone().count()) as f64;
+        let before_m2 = self.lost_share() * self.servable.floor.area_m2();
+        let more = (before_m2 - self.allowed_m2) / forecast.listener_m2().max(1.0);
+        let more = (more.clamp(-0.05 * count, 0.1 * count) + 0.3).round();
+        let listeners = self.listeners((count + more) as usize, &forecast.invitations());
+        let spots = listeners.into_iter().chain(guards).collect();
+        let before = std::mem::replace(&mut self.spots, spots);
+        let won_m2 = before_m2 - self.lost_share() * self.servable.floor.area_m2();
+        if more >= 0.0 && won_m2 < more * self.share_m2() {
+            self.spots = before;
+        }
+    }
+
+    /// Those that a new fence may move or lose.
+    fn guards(&self) -> Vec<usize> {
+        Vec::from_iter(self.free().filter(|&it| {
+            self.spots[it].colour.is_none() && !self.backstops.contains(&self.spots[it].at)
+        }))
     }
 
     /// The share of the floor that the forecast expects to be lost.
@@ -208,7 +224,7 @@ impl<'a> Search<'a> {
 
     /// The same by the rule. It alone knows that cells of one colour take each other's callers.
     pub(super) fn judged_loss(&mut self) -> f64 {
-        1.0 - self.verdict(&self.fence(), 3).served_share
+        1.0 - self.verdict(&self.fence(), 2).served_share
     }
 
     /// Whether a draft that loses this share loses more than refining can win back.
@@ -217,8 +233,8 @@ impl<'a> Search<'a> {
     }
 
     pub(super) fn refine(&mut self) {
-        self.allow(MARGIN - 0.03);
-        self.improve(12, HEAT);
+        self.allow(MARGIN - 0.02);
+        self.balance(6);
     }
 
     /// Goes on until the rule finds the aim met, or no nearer. If it is met with much to spare,
@@ -231,7 +247,7 @@ impl<'a> Search<'a> {
             let fence = self.fence();
             let verdict = self.verdict(&fence, 1);
             let spent = (1.0 - verdict.served_share) / self.allowed_share;
-            let is_met = spent <= MARGIN && !has_gaps;
+            let is_met = spent <= 1.0 && !has_gaps;
             if let Some((true, met, _)) = &kept {
                 if is_met && fence.stations.len() < met.stations.len() {
                     kept = Some((is_met, fence, verdict));
@@ -243,9 +259,9 @@ impl<'a> Search<'a> {
             if is_met && spent > MARGIN - 0.15 || attempt > 1 && is_hopeless {
                 break;
             }
-            shortfalls += u8::from(spent > MARGIN);
+            shortfalls += u8::from(spent > 1.0);
             self.allow(MARGIN - 0.04 * f64::from(shortfalls.max(1)));
-            self.improve(if is_hopeless { 6 } else { 2 }, 0.0);
+            self.improve(if is_hopeless { 6 } else { 2 });
         }
         let (is_met, mut fence, mut verdict) = kept.expect("there was an attempt");
         // Floor that cannot be served must not keep the rest from being hidden.
@@ -366,7 +382,7 @@ impl<'a> Search<'a> {
     /// the rovers of a few cells. Adds guards there and beyond the ends of rows, and returns whether it did.
     fn shield(&mut self) -> bool {
         let before = self.spots.len();
-        for _ in 0..4 {
+        for _ in 0..12 {
             let fence = self.fence();
             let mut guards = self.servable.shields(&fence);
             if guards.is_empty() {
@@ -403,33 +419,40 @@ impl<'a> Search<'a> {
 
     /// A forecast that also weighs the aim's disasters, at places all along the floor.
     fn wary_forecast(&mut self, spots: Vec<Spot>) -> Forecast {
-        let mut forecast = self.forecast(spots);
-        if self.setting.hole_m.is_none() {
-            let rim = self.samples[0].0.iter().filter(|it| it.area_m2 == 0.0);
-            let disasters = self.aim.disasters.iter().copied().cycle();
-            let sites = disasters.zip(rim.step_by(5).map(|it| it.at)).collect();
-            let partings =
-                Partings::new(self.servable.clone(), self.setting, forecast.spots(), sites);
-            forecast.weigh(partings, PARTING * self.share_m2());
-        }
+        self.samples.rotate_left(1);
+        let setting = Setting {
+            thin_m2: THIN * self.share_m2(),
+            ..self.setting
+        };
+        let mut forecast = Forecast::new(setting, spots, self.samples[0].1.clone());
+        let rim = self.samples[0].0.iter().filter(|it| it.area_m2 == 0.0);
+        let disasters = self.aim.disasters.iter().copied().cycle();
+        let sites = disasters.zip(rim.step_by(5).map(|it| it.at)).collect();
+        let partings = Partings::new(self.servable.clone(), self.setting, forecast.spots(), sites);
+        forecast.weigh(partings, PARTING * self.share_m2());
         forecast
     }
 
-    /// Anneals the draft, and adds or takes away stations until it loses about what is allowed.
-    fn improve(&mut self, rounds: usize, heat: f64) {
-        for round in (0..rounds).rev() {
+    /// Adds or takes away single stations, until the draft loses about what is allowed.
+    fn improve(&mut self, rounds: usize) {
+        for _ in 0..rounds {
             // The stations have not settled on these samples yet, so their loss is a fair one.
             let mut forecast = self.wary_forecast(self.spots.clone());
             let spare_m2 = self.allowed_m2 - forecast.lost_m2();
             if spare_m2 >= 0.0 {
-                self.thin(&mut forecast, spare_m2);
-            } else if self.setting.hole_m.is_none() {
-                forecast = self.thickened(forecast);
+                self.thin(
+                    &mut forecast,
+                    self.free().collect(),
+                    f64::INFINITY,
+                    spare_m2,
+                );
+            } else {
+                // In a good fence the last station wins about eight shares.
+                forecast = self.thickened(forecast, 12.0 * self.share_m2(), -spare_m2);
             }
-            let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
             let mut free = Vec::from_iter(self.standing.len()..forecast.spots().len());
             free.retain(|&it| forecast.spots()[it].stands);
-            self.shake(&mut forecast, free.repeat(3), heat_m2);
+            self.shake(&mut forecast, free.repeat(3), 0.0);
             self.spots = forecast.standing();
         }
     }
@@ -439,13 +462,20 @@ impl<'a> Search<'a> {
         for station in stations {
             let spot = forecast.spots()[station];
             let stride = spot.colour.map_or(0.85, |_| 0.5);
-            let at = spot.at + offset(stride * forecast.leash_m(station), &mut self.rng);
+            let at = spot.at
+                + offset(
+                    stride * self.rng.random_range(0.2..1.0) * forecast.leash_m(station),
+                    &mut self.rng,
+                );
             if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
                 continue;
             }
             let new = Spot { at, ..spot };
+            if spot.colour.is_none() && forecast.is_crowded(station, at) {
+                continue;
+            }
             // A listener must gain more than the gaps between samples give, or its row goes uneven.
-            let most_m2 = match spot.colour.is_some() && self.setting.hole_m.is_none() {
+            let most_m2 = match spot.colour.is_some() {
                 true => -LEAST_GAIN * self.share_m2(),
                 false => heat_m2 * self.rng.random::<f64>(),
             };
@@ -457,13 +487,19 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Takes away the cheapest stations, until there is no floor to spare.
-    fn thin(&mut self, forecast: &mut Forecast, mut spare_m2: f64) {
+    /// Takes away the cheapest of `stations` that win under `worth_m2`, until there is no floor to spare.
+    fn thin(
+        &self,
+        forecast: &mut Forecast,
+        stations: Vec<usize>,
+        worth_m2: f64,
+        mut spare_m2: f64,
+    ) {
         let most = forecast.spots().len().div_ceil(10);
-        for (price_m2, station) in cheapest(forecast, self.free(), most) {
+        for (price_m2, station) in cheapest(forecast, stations, most) {
             // It may have become dearer, because a neighbour has gone.
             let cost_m2 = toggle(forecast, station);
-            if cost_m2 > spare_m2 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
+            if cost_m2 > spare_m2.min(worth_m2) || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
                 forecast.undo();
             } else {
                 spare_m2 -= cost_m2.max(0.0);
@@ -471,16 +507,21 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Tries new stations near the worst floor, and keeps those that earn their place.
-    fn thickened(&mut self, last: Forecast) -> Forecast {
-        let weights = last.costs().iter().map(|&it| f64::from(it).powi(2));
+    /// Tries new stations near the worst floor, and keeps those that win `worth_m2`. While the draft
+    /// loses `over_m2` too much, less will do.
+    fn thickened(&mut self, last: Forecast, worth_m2: f64, mut over_m2: f64) -> Forecast {
+        let thin_m2 = THIN * self.share_m2();
+        let tiles = zip(&*self.samples[0].1, last.costs()).map(|(it, &m2)| (it.middle, m2.into()));
+        let cells = last.thin_cells().map(|(at, thin)| (at, thin * thin_m2));
+        let costs: Vec<(Coord, f64)> = tiles.chain(cells).collect();
+        let weights = costs.iter().map(|it| it.1 * it.1);
         let Ok(by_cost) = WeightedIndex::new(weights) else {
             return last;
         };
         let (range_m, reach_m) = (self.setting.design.range_m, self.setting.design.reach_m);
         let (count, mut spots) = (self.spots.len(), self.spots.clone());
         for nth in 0..(count / 2).max(40) {
-            let poor = self.samples[0].1[self.rng.sample(&by_cost)].middle;
+            let poor = costs[self.rng.sample(&by_cost)].0;
             let mut near = |radius_m| self.terrain.footing(poor + offset(radius_m, &mut self.rng));
             let new = if nth % 4 == 0 {
                 let at = near(0.6 * range_m);
@@ -490,15 +531,17 @@ impl<'a> Search<'a> {
             };
             spots.push(new.toggled());
         }
-        let candidates = count..spots.len();
+        let candidates = Vec::from_iter(count..spots.len());
         let mut forecast = self.wary_forecast(spots);
-        let mut over_m2 = forecast.lost_m2() - self.allowed_m2;
         let most = count.div_ceil(10).max(4);
         for (price_m2, station) in cheapest(&mut forecast, candidates, most) {
             let gain_m2 = -toggle(&mut forecast, station);
-            // In a good fence the last station wins about eight shares.
-            let worth = if over_m2 > 0.0 { 1.0 } else { 12.0 };
-            if gain_m2 < worth * self.share_m2() || gain_m2 < -0.8 * price_m2 {
+            let worth_m2 = if over_m2 > 0.0 {
+                self.share_m2()
+            } else {
+                worth_m2
+            };
+            if gain_m2 < worth_m2 || gain_m2 < -0.8 * price_m2 {
                 forecast.undo();
             } else {
                 over_m2 -= gain_m2;
@@ -514,8 +557,8 @@ fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
 }
 
 /// The `most` of `stations` that cost least to toggle alone, with those costs.
-fn cheapest(forecast: &mut Forecast, stations: Range<usize>, most: usize) -> Vec<(f64, usize)> {
-    let mut prices = Vec::from_iter(stations.map(|station| {
+fn cheapest(forecast: &mut Forecast, stations: Vec<usize>, most: usize) -> Vec<(f64, usize)> {
+    let mut prices = Vec::from_iter(stations.into_iter().map(|station| {
         let price_m2 = toggle(forecast, station);
         forecast.undo();
         (price_m2, station)

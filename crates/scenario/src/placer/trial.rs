@@ -3,7 +3,7 @@
 use geo::{Area, BooleanOps, Coord, MultiPolygon, Polygon, unary_union};
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::Place;
-use quiet_mesh_core::fence::{Cell, Fence, Station};
+use quiet_mesh_core::fence::{Cell, Fence, Index, Station};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
@@ -17,7 +17,7 @@ use crate::geometry::{coord, place};
 /// The roll calls that are drawn for each fence as laid.
 const DRAWS: usize = 100;
 /// A trial that draws so many failures gives a verdict that is good to about 4% of the loss.
-const FAILURES: f64 = 9_000.0;
+const FAILURES: f64 = 3_500.0;
 /// An invitation's disc is taken as the polygon of this many sides that fits in it.
 const SIDES: u16 = 96;
 
@@ -83,11 +83,23 @@ pub struct Verdict {
     pub break_chance: f64,
 }
 
+/// Those of the `open` listeners that can bear on the cell of one of them.
+pub(super) fn open_near(fence: &Fence, listener: Index, open: &[Index]) -> Vec<Index> {
+    let at = |it: Index| coord(fence.stations[usize::from(it)].place());
+    let is_near = |it: &Index| apart_m(at(*it), at(listener)) < 4.0 * fence.design.reach_m;
+    open.iter().copied().filter(is_near).collect()
+}
+
 /// Each listener's cell, by its place in the fence.
 fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
     let of_colour = |colour| {
         let open = fence.listeners(colour);
-        let cell = |&it| (usize::from(it), fence.cell_on_flat_ground(it, &open));
+        let cell = |&it| {
+            (
+                usize::from(it),
+                fence.cell_on_flat_ground(it, &open_near(fence, it, &open)),
+            )
+        };
         Vec::from_iter(open.iter().map(cell))
     };
     (0..fence.colours()).flat_map(of_colour).collect()
@@ -160,6 +172,15 @@ impl Terrain {
         // Each station is down in the same number of draws, which lessens the noise.
         let downs = (trial.down_share * DRAWS as f64).round() as usize;
         let draws = Vec::from_iter(all().map(|_| sample(rng, DRAWS, downs).into_vec()));
+        // Most floor is lost because all its listeners are down. That chance is known, so the draws
+        // need only show by how much the loss is more.
+        let invite = |all: &Vec<(usize, f64)>| {
+            let invite = all.iter().filter(|it| it.1 < whole_m[it.0]);
+            Vec::from_iter(invite.map(|it| cells[it.0].0))
+        };
+        let inviters = Vec::from_iter(servers.iter().map(invite));
+        let all_down = |it: &Vec<usize>| (downs as f64 / DRAWS as f64).powi(it.len() as i32);
+        let expected = inviters.iter().map(all_down).sum::<f64>();
         let mut sums = [0.0; 3];
         for down in inverted(&draws, DRAWS) {
             let struck = floor.choose(rng).copied().unwrap_or_default();
@@ -167,8 +188,11 @@ impl Terrain {
                 Some((disaster, feet)) => !disaster.strikes(struck, places[it], feet[it]),
                 None => true,
             };
-            let mut up = Vec::from_iter((0..places.len()).map(is_spared));
+            let mut up = vec![true; places.len()];
             down.into_iter().for_each(|it| up[it] = false);
+            let drawn = inviters.iter().filter(|all| all.iter().all(|&it| !up[it]));
+            let luck = (expected - drawn.count() as f64) / floor.len() as f64;
+            (up.iter_mut().enumerate()).for_each(|(it, up)| *up &= is_spared(it));
             let parts = parts(&links, &up);
             let mut sizes = vec![0; places.len()];
             let live = cells.iter().filter(|it| up[it.0]);
@@ -193,6 +217,7 @@ impl Terrain {
                 };
                 servers.iter().filter(|it| it.iter().any(invites)).count() as f64
                     / floor.len() as f64
+                    - luck
             };
             let is_broken = sizes.iter().filter(|&&it| it > 0).count() > 1;
             let served = share(false);

@@ -29,6 +29,12 @@ struct Options {
     reach: Option<f64>,
     #[arg(long)]
     colours: Option<u8>,
+    /// The share of the relays that the fence is laid to bear being down.
+    #[arg(long)]
+    bears: Option<f64>,
+    /// Takes the ground of this scenario, such as a real river.
+    #[arg(long)]
+    on: Option<std::path::PathBuf>,
     /// The deviation of the logarithm of each path's range.
     #[arg(long, default_value_t = 0.0)]
     shadowing: f64,
@@ -113,7 +119,9 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
     };
     let class = quiet_mesh_scenario::generate::class(options.rovers);
     let mut scenario = Scenario::new(class, 250.0, vec![Default::default(); options.rovers]);
-    scenario.set_ground(Some(recipe.ground()));
+    let given = options.on.as_ref().map(Scenario::load).transpose()?;
+    scenario.set_ground(given.map_or_else(|| Some(recipe.ground()), |it| it.ground));
+    scenario.relays.bears = options.bears;
     scenario.class.radio = RadioProfile::named(&options.radio)
         .map_err(|it| anyhow!(it))?
         .radio;
