@@ -223,7 +223,16 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
     let folder = &Scratch::with(&["canyon --stations 100 --fence none --out mesh"]);
     let fence = |options: &str| folder.plan(format!("mesh {options}"))["fence"].take();
     let usual = fence("--fence sides");
-    assert_eq!(usual["prices"], json!([]));
+    let dense = fence("--colours 11 --reach 1500 --bears 0.14");
+    let [price] = &usual["prices"].as_array().unwrap()[..] else {
+        panic!("{usual}");
+    };
+    assert_eq!(price["choice"], "--colours 11 --reach 1500 --bears 0.14");
+    assert!(price["relays"] == dense["relays"] && number(&price["relay_watt_hours"]) > 0.0);
+    assert!(
+        number(&price["relays"]) > number(&usual["relays"]),
+        "{price}"
+    );
     for (options, key, value) in [
         ("--rule plain", "muffle", json!(0)),
         ("--deaf-posts 8.5", "deaf_db", json!(8.5)),

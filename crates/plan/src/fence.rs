@@ -49,7 +49,7 @@ pub struct Resilience {
 }
 
 impl FenceSummary {
-    pub(crate) fn of(scenario: &Scenario, fence: &Fence, prices: Vec<Price>) -> Self {
+    pub(crate) fn of(scenario: &Scenario, fence: &Fence) -> Self {
         let (terrain, has_floor) = (scenario.terrain(), scenario.has_floor());
         let unserved = terrain.unserved(fence);
         let corners = unserved.outlines().flatten();
@@ -79,7 +79,7 @@ impl FenceSummary {
                 .then(|| (1.0 - unserved.area_m2() / scenario.floor_m2().max(1.0)).max(0.0)),
             unserved: places.into_iter().map(|it| scenario.locate(it)).collect(),
             with_relays_down: down_shares.map(resilience).collect(),
-            prices,
+            prices: Vec::new(),
         }
     }
 }

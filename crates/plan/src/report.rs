@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::commits::{RUN_STEPS, Trial, metered};
-use crate::prices::prices;
+use crate::prices::{choices, prices};
 use crate::{
     Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, PlanQuestions,
     RadioOption, RelayEnergy, RunCost, Splits, covering_class, options,
@@ -80,12 +80,19 @@ impl PlanReport {
         // Where powers add no schedule hides, so an audit has nothing to choose between.
         let can_hide = scenario.impairments.channel != Channel::Sinr && grounded.ground.is_some();
         let is_audited = !scenario.has_fence() && can_hide && asked.runs > 0;
-        let summary = |it| FenceSummary::of(scenario, &it, prices(scenario));
+        let summary = |it| FenceSummary::of(scenario, &it);
+        let priced = || {
+            rayon::join(
+                || scenario.fence().map(summary),
+                || choices(scenario, asked),
+            )
+        };
         let played = || rayon::join(|| trials(scenario, asked), || metered(scenario, asked));
         let fences = || options::fences(scenario, is_audited, asked);
         let others = || rayon::join(|| options::on_each_radio(scenario, asked), fences);
-        let laid = || rayon::join(|| scenario.fence().map(summary), others);
-        let ((trials, metered), (fence, (fleets, mut fences))) = rayon::join(played, laid);
+        let laid = || rayon::join(priced, others);
+        let ((trials, metered), ((mut fence, choices), (fleets, mut fences))) =
+            rayon::join(played, laid);
         let (trials, mut metered) = (trials?, metered?);
         if let Some((metered, trial)) = metered.as_mut().zip(trials.first()) {
             let both = metered.duties.iter_mut().zip(&trial.duties);
@@ -94,7 +101,8 @@ impl PlanReport {
         let own = (scenario, metered.as_ref());
         let run = RunCost::of(scenario, asked, own)?;
         let radios = options::radios(fleets, own, asked);
-        if fence.is_some() {
+        if let Some(fence) = &mut fence {
+            fence.prices = prices(choices, own, asked);
             let (cost, told_apart) = (run.clone(), None);
             fences.insert(0, FenceOption { cost, told_apart });
         }

@@ -69,10 +69,17 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
             "By gpsd's estimate of its error, a relay's own fix shows only a move of over {good:.0} m at an HDOP of 1, and {poor:.0} m at 3. Survey any relay that may have been disturbed."
         ));
     }
-    if !fence.prices.is_empty() {
-        let prices = (fence.prices.iter()).map(|it| format!("{} with {}", it.relays, it.choice));
-        lines.push(format!("A new fence would have {}.", list(prices)));
-    }
+    lines.extend(fence.prices.iter().map(|it| {
+        let energy =
+            (it.relay_watt_hours).map(|wh| format!(", and about {} Wh a relay", figure(wh)));
+        format!(
+            "With {}, a new fence would take {}, {} of air{}.",
+            it.choice,
+            counted(it.relays, "relay"),
+            duration(it.air_seconds),
+            energy.unwrap_or_default()
+        )
+    }));
     lines.push(match report.crew.unsurveyed.is_empty() {
         true => format!("Every relay has been surveyed. No surveyed place may be over {} m out (--survey-error).", fence.survey_error_m),
         false => format!(

@@ -138,8 +138,9 @@ impl Partings {
             (shore & !reached == 0).then_some(ways)
         };
         ways_without(0).map_or(1.0, |ways| {
+            let is_alone = |it: &usize| !self.setting.in_pairs || spared[*it].colour.is_some();
             let is_hinge = |it: &usize| ways >> it & 1 != 0 && ways_without(1 << it).is_none();
-            (0..spared.len()).filter(is_hinge).count() as f64
+            (0..spared.len()).filter(is_alone).filter(is_hinge).count() as f64
                 * self.setting.down_share.max(LEAST_DOWN)
         })
     }

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Class, Ground, Role, Timing};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::placer::Trial;
-use quiet_mesh_scenario::{FenceRule, Link, Scenario, Station};
+use quiet_mesh_scenario::{FenceRule, Link, RadioProfile, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -95,12 +95,38 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
 fn thirty_kilometres_keep_their_budget() {
     let scenario = fenced(on(winding(800, |it| it.ground_seed = 31).ground()));
     let walk = scenario.walking_order();
-    assert!(walk.len() <= 290, "{}", walk.len());
+    assert!(walk.len() <= 200, "{}", walk.len());
     assert_sturdy(&scenario);
     let legs_m = walk
         .windows(2)
         .map(|it| it[0].1.place.distance(it[1].1.place));
-    assert!(legs_m.sum::<f64>() < 110e3);
+    assert!(legs_m.sum::<f64>() < 70e3);
+}
+
+#[test]
+fn a_fence_that_was_laid_before_the_thin_one_keeps_its_reach_and_its_aim() {
+    let (new, folder) = (fenced(on(straight(0.0, 2e3))), tempfile::tempdir().unwrap());
+    new.save(&folder).unwrap();
+    let choices = || {
+        let it = Scenario::load(&folder).unwrap();
+        (it.relay_range_m().round(), it.aim().down_share)
+    };
+    assert_eq!(choices(), (1_945.0, 0.1));
+    let path = folder.path().join("scenario.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("thin = true\n", "")).unwrap();
+    assert_eq!(choices(), (1_500.0, 0.14));
+}
+
+#[test]
+fn the_default_fence_keeps_an_lr2021_within_20_dbm() {
+    let mut scenario = on(straight(0.0, 2e3));
+    scenario.class.radio = RadioProfile::named("lr2021").unwrap().radio;
+    let kit = scenario.kit().unwrap();
+    assert!(
+        kit.design.reach_m > 1_900.0 && kit.output_dbm <= 20.0,
+        "{kit:?}"
+    );
 }
 
 #[test]
