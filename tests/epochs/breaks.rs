@@ -71,7 +71,13 @@ fn a_resting_fleet_is_silent_between_its_runs_counts_every_input_and_reports_a_t
 /// After run 3. Station 0 is in the east, with a quorum of the 16 rovers. Relay 20 is in the west, with most relays.
 fn broken_between_quorum_and_relays() -> Fleet {
     let mut fleet = Fleet::empty();
-    fleet.run("generate canyon --stations 16 --faults 0 --out mesh");
+    fleet.run("generate canyon --stations 16 --faults 0 --bears 0.14 --out mesh");
+    fleet.change_scenario(|it| {
+        let mut spare = it.stations[16].clone();
+        spare.place.x_m -= 100.0;
+        it.stations.push(spare);
+        it.fit_fence().unwrap();
+    });
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
     fleet.play(0..=1);

@@ -37,6 +37,7 @@ fn a_rover_that_leaves_the_fence_is_heard_no_further_than_any_other() {
     let mut fleet = provisioned(|it| {
         it.stations.truncate(ROVERS);
         it.park(7);
+        it.relays.thin = Some(false);
         it.lay_fence().unwrap();
         // Beyond the covers, and in a relay's reach of the floor's east end.
         let places = (0..50).map(|nth| {
@@ -49,7 +50,7 @@ fn a_rover_that_leaves_the_fence_is_heard_no_further_than_any_other() {
     fleet.count_each();
     fleet.change_scenario(|it| (it.stations[7].duty, it.stations[7].colour) = (None, None));
     let said = fleet.run(&format!(
-        "provision mesh --after fleet --out next --first-run 4 {AIR}"
+        "provision mesh --after fleet --out next --first-run 4 --unfenced {AIR}"
     ));
     fleet.give([0], "next");
     fleet.play(1..=4);

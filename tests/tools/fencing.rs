@@ -270,7 +270,7 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
     };
     says(
         "--fence new",
-        "1500 m from an antenna 4.3 m up that radiates 16.1 dBm (e.i.r.p.), with an amplifier of 10.8 dB, within the limits of the United States but not of Europe",
+        "1945 m from an antenna 4.3 m up that radiates 19.8 dBm (e.i.r.p.), with an amplifier of 14.5 dB, within the limits of the United States but not of Europe",
     );
     says(
         "--region europe",
@@ -313,7 +313,9 @@ fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
     rough.impairments.shadowing = 0.15;
     let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
     for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        if let db @ 0.0.. = quiet_mesh_core::fence::decibels(1_500.0 / truth.path_m(a, b)) {
+        if let db @ 0.0.. =
+            quiet_mesh_core::fence::decibels(truth.design.reach_m / truth.path_m(a, b))
+        {
             rows += &format!("{},{},{db}\n", a + 30, b + 30);
         }
     }

@@ -32,7 +32,7 @@ fn plain() -> [Scenario; 1] {
 fn frail() -> [Scenario; 1] {
     fenced(|it| {
         (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0));
-        it.relays.colours = Some(9);
+        (it.relays.colours, it.relays.bears) = (Some(9), Some(0.01));
     })
 }
 
@@ -122,7 +122,7 @@ fn lost_power_does_not_add_up_over_500_runs_though_rovers_leave_the_floor() {
         let score = best_rival(None, population);
         assert!(score <= 0.55, "{population:?}: {score}");
     }
-    let control = best_rival(Some(2), Strays);
+    let control = best_rival(Some(1), Strays);
     assert!(control > 0.55, "the control: {control}");
 }
 

@@ -49,7 +49,8 @@ impl Scenario {
         };
         let allowed = SLACK * self.shortfall(&fence);
         let reach_m = fence.design.reach_m;
-        let choices = [self.range_m, reach_m].map(|it| self.pruned(&fence, it));
+        let choices = [self.range_m, reach_m / 4.0, reach_m / 2.5, reach_m];
+        let choices = choices.map(|it| self.pruned(&fence, it));
         let is_as_good = |it: &&Fence| **it == fence || self.shortfall(it) <= allowed.min(0.5);
         // A small floor has a stricter aim than the two that its relays were laid for, and may just miss it.
         let is_good = |it: &&Fence| {

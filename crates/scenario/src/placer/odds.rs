@@ -72,7 +72,7 @@ impl Rim {
             rim.aside_m = rim.aside_m.max((y * east - x * north).abs());
             for ([east, north], [xs, ys]) in zip(rim.ways, &mut rim.places) {
                 let is_further = (east * (x - *xs) + north * (y - *ys)).simd_gt(f32x8::ZERO);
-                [*xs, *ys] = [(x, *xs), (y, *ys)].map(|it| is_further.blend(it.0.into(), it.1));
+                [*xs, *ys] = [(x, *xs), (y, *ys)].map(|it| is_further.select(it.0.into(), it.1));
             }
         }
         rim

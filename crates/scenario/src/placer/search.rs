@@ -34,7 +34,7 @@ const OFFSETS: [f64; 5] = [0.2, 0.32, 0.45, 0.58, 0.72];
 const LEAST_GAIN: f64 = 0.1;
 const GLANCE: f64 = 0.03;
 /// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
-const PARTING: f64 = 18.0;
+const PARTING: f64 = 25.0;
 /// What a cell costs that [`Search::shield`] would give a guard. One guard often mends several.
 const THIN: f64 = 2.0;
 /// The most that a listener is taken to win. A draft that has too few must not lose its guards for that.

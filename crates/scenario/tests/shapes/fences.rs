@@ -84,7 +84,7 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
             scenario.layout().unwrap();
         }
         let mut parted = whole;
-        let between = length_m - 400.0..length_m + 1_400.0;
+        let between = length_m - 500.0..length_m + 1_500.0;
         (parted.stations).retain(|it| !between.contains(&it.place.x_m));
         let refusal = parted.fit_fence().unwrap_err().to_string();
         assert!(refusal.contains("no chain"), "{refusal}");
@@ -308,7 +308,7 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     assert!(!scenario.stations.iter().any(is_inside));
     assert_eq!(shut_share(&scenario), 0.0);
 
-    scenario.keep_out = vec![rectangle([600.0, -9e4], [2.4e3, 9e4])];
+    scenario.keep_out = vec![rectangle([400.0, -9e4], [2.6e3, 9e4])];
     let refusal = scenario.extend_fence().unwrap_err().to_string();
     assert!(refusal.contains("cut off the fence"), "{refusal}");
 }

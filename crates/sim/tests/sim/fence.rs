@@ -18,6 +18,14 @@ pub fn canyon(rovers: usize, length_m: f64, camp: usize) -> Scenario {
     scenario
 }
 
+/// The same with the fence of 11 colours, which bears 14% being down.
+pub fn dense(mut scenario: Scenario) -> Scenario {
+    scenario.stations.retain(|it| it.role == Role::Rover);
+    scenario.relays.thin = Some(false);
+    scenario.lay_fence().unwrap();
+    scenario
+}
+
 /// Each rover's tally is near the top of its range, and has its id in it.
 pub fn fleet(scenario: &Scenario) -> Sim {
     let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
@@ -67,7 +75,9 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
-    let mut class = canyon(800, 30_000.0, 1).class;
+    let thin = canyon(800, 30_000.0, 1);
+    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 1.6);
+    let mut class = dense(thin).class;
     // With one crossing, and no more room for claims.
     let short = quiet_mesh_core::Class {
         period_s: 5,
