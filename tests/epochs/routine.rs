@@ -150,7 +150,7 @@ fn a_multiple_of_the_period_is_a_rest_and_any_other_is_refused() {
 #[test]
 fn a_move_names_the_rovers_and_the_floor_that_it_leaves() {
     let mut fleet = in_the_field();
-    fleet.write("east.csv", "x_m,y_m\n550,0\n700,0\n");
+    fleet.write("east.csv", "x_m,y_m\n450,0\n700,0\n");
     let line = "move fleet --ground east.csv";
     let first = fleet.change(&format!("{line} --dry-run"));
     assert_eq!(first["unserved"], json!({"rovers": [], "floor_m2": 0.0}));

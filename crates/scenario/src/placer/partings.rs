@@ -15,8 +15,6 @@ use super::terrain::{Terrain, apart_m, inverted, within};
 const DETOUR: f64 = 0.8;
 /// The listeners this far beyond its edge must stay joined, in rovers' ranges.
 const SHORE: f64 = 2.0;
-/// In those too. A detour gives its slots to guards, so listeners must not be all that spans a longer gap.
-const ALONG: f64 = 6.0;
 /// Pairs that fail together are not weighed, so a lone hinge counts as down at least so often.
 const LEAST_DOWN: f64 = 0.1;
 
@@ -122,12 +120,6 @@ impl Partings {
             shore |= u64::from(is_near && it.colour.is_some()) << a;
             for (b, other) in spared[..a].iter().enumerate() {
                 let gap = it.at - other.at;
-                let both_listen = it.colour.is_some() && other.colour.is_some();
-                let link_m = if both_listen {
-                    link_m.min(ALONG * design.range_m)
-                } else {
-                    link_m
-                };
                 let is_link = u64::from(gap.x * gap.x + gap.y * gap.y < link_m * link_m);
                 links[a] |= is_link << b;
                 links[b] |= is_link << a;

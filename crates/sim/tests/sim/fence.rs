@@ -282,7 +282,7 @@ fn on_a_fence_with_no_covers_a_fix_shuts_no_cell() {
 
 /// Each case is the runs before a move, and its metres. The fixes are too poor to show any.
 fn assert_moves_are_named(cases: &[(usize, f64)]) {
-    let mut scenario = canyon(20, 2_000.0, 1);
+    let mut scenario = dense(canyon(20, 2_000.0, 1));
     scenario.impairments.position_error_m = 1e6;
     for &(first_runs, moved_m) in cases {
         for &moved in &relays(&scenario)[12..14] {
@@ -417,5 +417,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "88920cb989863c60");
+    assert_eq!(&frames.finalize().to_hex()[..16], "4253b41d3e82f7b4");
 }
