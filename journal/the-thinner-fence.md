@@ -24,7 +24,8 @@ The other 25 to 30 relays are guards, nearly all for deaf posts. **So the goal o
 | The forecast knows of posts beyond the callers, at the ends of rows | The same. A floor of 300 m: 318 to 286 | Guards that are added afterwards fell from 7–13 to 0–4 on rivers and branches |
 | Search with each guard standing for two | 167 + 25. Rivers no better | Kept, since it weighs the true cost from the start |
 | Colours follow how tightly the floor winds | Rivers 188–200 to 188–198 | Cells of one colour must be apart as the crow flies |
-| Floods weigh 18 shares, not 12 | About 2 more | A straight floor had kept 9 guards, and a flood parted it in 4% of draws |
+| Floods weigh 25 shares as before, not 12 | About 3 more: 193 to 200 on ten floors | At 12 a flood parted a straight floor in 4% of draws. At 18 a test of floods failed |
+| *Dropped:* only guards may span a flood | 203 to 211 | Tried against the run that [a flood in the gather](../known-issues/README.md#stalls) costs on a straight floor. Whether it cures that was not seen |
 
 **A lone guard does harm.** A listener raises no more than it must. With one guard beside it, it stops at the least raise, and that guard is then the only cover over a deaf post. With none it raises, and six far listeners cover the post. So the search has a ridge between none and two.
 
@@ -51,6 +52,11 @@ Under 15% shadowing, 17, 19 and 22 colours all took 268 to 275, and `bears` of 0
 | Exposure counts covers a row of posts at a time, and a cell looks only at near listeners | 150 km from 24 s to 12 |
 
 A verdict and a half are still a third of it, and the rule's 8 µs for each roll call is their floor.
+
+## What was measured
+
+The shares in [air time](../docs/air-time.md#what-commits) and the scores in [the audit](../docs/audit.md#results) are from new seeds (31100 on), with floods at 18 shares. The last change adds about one relay, and they were not played again.
+The audit had far fewer pairs than in 0.13.0, for want of CPU. `plan` as a whole took 27 s of CPU, of which seven simulated runs and the fences of other radios and of Europe are most.
 
 ## Not built
 

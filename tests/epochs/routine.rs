@@ -149,8 +149,13 @@ fn a_multiple_of_the_period_is_a_rest_and_any_other_is_refused() {
 
 #[test]
 fn a_move_names_the_rovers_and_the_floor_that_it_leaves() {
-    let mut fleet = in_the_field();
-    fleet.write("east.csv", "x_m,y_m\n450,0\n700,0\n");
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    // A quorum must still be served afterwards.
+    fleet.change_scenario(|it| (it.class.period_s, it.stations[3].place.x_m) = (600, 400.0));
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    fleet.play_through(1);
+    fleet.write("east.csv", "x_m,y_m\n650,0\n700,0\n");
     let line = "move fleet --ground east.csv";
     let first = fleet.change(&format!("{line} --dry-run"));
     assert_eq!(first["unserved"], json!({"rovers": [], "floor_m2": 0.0}));
