@@ -104,11 +104,12 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
 /// Runs that bare no rover sound alike, so no rival does better than to know the mesh after any that does.
 #[test]
 fn lost_power_does_not_add_up_over_500_runs_though_rovers_leave_the_floor() {
-    let best_rival = |k, population| {
+    let best_rival = |k: Option<u8>, population| {
         let mut recipe = CanyonRecipe::new(400);
         recipe.winding = true;
         let mut scenario = recipe.generate(1).unwrap().scenario;
-        scenario.relays.k = k;
+        // The thin fence has covers to spare whatever its `k`, so the control is of the other kind.
+        (scenario.relays.k, scenario.relays.thin) = (k, Some(k.is_none()));
         scenario.lay_fence().unwrap();
         let played = play(
             &[scenario],

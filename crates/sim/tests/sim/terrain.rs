@@ -44,8 +44,7 @@ pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
 fn under(rule: FenceRule) -> Scenario {
     let mut scenario = canyon(120, 3_750.0, 1);
     scenario.relays.rule = Some(rule);
-    scenario.lay_fence().unwrap();
-    scenario
+    dense(scenario)
 }
 
 /// Stations fail in the first `blocks` of each run, among rovers in camps of `camp`.
@@ -305,6 +304,5 @@ fn nor_does_any_flood_on_another_winding_floor() {
     let mut scenario = canyon(600, 500.0, 1);
     scenario.set_ground(Some(recipe.ground()));
     generate::scatter(&mut scenario, 1, 1);
-    scenario.lay_fence().unwrap();
-    each_counts(99, &floods_on(scenario, PhaseKind::Silence));
+    each_counts(99, &floods_on(dense(scenario), PhaseKind::Silence));
 }
