@@ -223,7 +223,16 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
     let folder = &Scratch::with(&["canyon --stations 100 --fence none --out mesh"]);
     let fence = |options: &str| folder.plan(format!("mesh {options}"))["fence"].take();
     let usual = fence("--fence sides");
-    assert_eq!(usual["prices"], json!([]));
+    let dense = fence("--colours 11 --reach 1500 --bears 0.14");
+    let [price] = &usual["prices"].as_array().unwrap()[..] else {
+        panic!("{usual}");
+    };
+    assert_eq!(price["choice"], "--colours 11 --reach 1500 --bears 0.14");
+    assert!(price["relays"] == dense["relays"] && number(&price["relay_watt_hours"]) > 0.0);
+    assert!(
+        number(&price["relays"]) > number(&usual["relays"]),
+        "{price}"
+    );
     for (options, key, value) in [
         ("--rule plain", "muffle", json!(0)),
         ("--deaf-posts 8.5", "deaf_db", json!(8.5)),
@@ -261,7 +270,7 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
     };
     says(
         "--fence new",
-        "1500 m from an antenna 4.3 m up that radiates 16.1 dBm (e.i.r.p.), with an amplifier of 10.8 dB, within the limits of the United States but not of Europe",
+        "1945 m from an antenna 4.3 m up that radiates 19.8 dBm (e.i.r.p.), with an amplifier of 14.5 dB, within the limits of the United States but not of Europe",
     );
     says(
         "--region europe",
@@ -304,7 +313,9 @@ fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
     rough.impairments.shadowing = 0.15;
     let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
     for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
-        if let db @ 0.0.. = quiet_mesh_core::fence::decibels(1_500.0 / truth.path_m(a, b)) {
+        if let db @ 0.0.. =
+            quiet_mesh_core::fence::decibels(truth.design.reach_m / truth.path_m(a, b))
+        {
             rows += &format!("{},{},{db}\n", a + 30, b + 30);
         }
     }

@@ -18,6 +18,14 @@ pub fn canyon(rovers: usize, length_m: f64, camp: usize) -> Scenario {
     scenario
 }
 
+/// The same with the fence of 11 colours, which bears 14% being down.
+pub fn dense(mut scenario: Scenario) -> Scenario {
+    scenario.stations.retain(|it| it.role == Role::Rover);
+    scenario.relays.thin = Some(false);
+    scenario.lay_fence().unwrap();
+    scenario
+}
+
 /// Each rover's tally is near the top of its range, and has its id in it.
 pub fn fleet(scenario: &Scenario) -> Sim {
     fleet_with_voters(scenario, |_| true)
@@ -76,7 +84,9 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
-    let mut class = canyon(800, 30_000.0, 1).class;
+    let thin = canyon(800, 30_000.0, 1);
+    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 1.6);
+    let mut class = dense(thin).class;
     // With one crossing, and no more room for claims.
     let short = quiet_mesh_core::Class {
         period_s: 5,
@@ -344,7 +354,7 @@ fn on_a_fence_with_no_covers_a_fix_shuts_no_cell() {
 
 /// Each case is the runs before a move, and its metres. The fixes are too poor to show any.
 fn assert_moves_are_named(cases: &[(usize, f64)]) {
-    let mut scenario = canyon(20, 2_000.0, 1);
+    let mut scenario = dense(canyon(20, 2_000.0, 1));
     scenario.impairments.position_error_m = 1e6;
     for &(first_runs, moved_m) in cases {
         for &moved in &relays(&scenario)[12..14] {
@@ -480,5 +490,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "88920cb989863c60");
+    assert_eq!(&frames.finalize().to_hex()[..16], "4253b41d3e82f7b4");
 }
