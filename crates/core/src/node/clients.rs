@@ -128,7 +128,8 @@ impl Node {
     pub fn withdraw(&mut self, id: OrderId) {
         let fate = self.account.outbox.fate(id, |run| self.is_over(run));
         if let Some(OrderFate::Waiting | OrderFate::Carried(_)) = fate {
-            (self.account.outbox).withdraw(id, &mut self.account.saver.lineage);
+            let next_run = self.now.map(crate::Time::next_run);
+            (self.account.outbox).withdraw(id, next_run, &mut self.account.saver.lineage);
             self.account.save_outbox();
         }
     }

@@ -510,10 +510,12 @@ impl Outbox {
     }
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
-    pub fn withdraw(&mut self, id: OrderId, lineage: &mut Lineage) {
+    pub fn withdraw(&mut self, id: OrderId, next_run: Option<Run>, lineage: &mut Lineage) {
         if let Some(it) = self.open.iter().find(|it| it.letter.id == id) {
             let may_have_gone = it.carried.is_some() || self.taken_before.contains(&id);
-            self.log.withdrawals.add(&it.letter, may_have_gone);
+            if may_have_gone || next_run != Some(it.taken) {
+                self.log.withdrawals.add(&it.letter, may_have_gone);
+            }
         }
         self.end(OrderFate::Withdrawing, |it| it.letter.id == id);
         self.amend(OrderFate::Withdrawing, |it| {
