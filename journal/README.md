@@ -56,6 +56,7 @@ Older entries use older words, which the first of these lists.
 | [The firmware's wires](the-firmware-s-wires.md) | No wire can stop the firmware, or make its time wrong | Stands |
 | [Binding a folder to its machine](binding-a-folder-to-its-machine.md) | A folder starts only on the machine of its first start, until `bind` moves it | Stands |
 | [Running totals](running-totals.md) | A tally's writer sends its count, and the tally takes the greater | Stands |
+| [A stated timetable](a-stated-timetable.md) | A roster states its period and its timetable's choices, and the converter works out the period of 0.14.0 | Stands |
 | [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
 | [A fence is judged by its relays](judging-a-fence-by-its-relays.md) | `provision`, `plan` and each change measure what lost power would expose | Stands |
 | [The parts list, against its sources](the-parts-list-against-its-sources.md) | Every relay hears low, and the planner allows for losses and weak radios | Stands |

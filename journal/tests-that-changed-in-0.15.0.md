@@ -109,6 +109,9 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_break_that_is_heard_across_one_way…`, `after_an_abort_a_rover_knows…`, `the_count_finds_a_narrow_quorum…`, `no_proposal_is_decided_until…`, `a_reservation_is_no_vote` | The quorum is of relays | `votes.rs` adds a bare quorum and one fewer, of entries and of votes |
 | The controls of `…counts_98_percent_and_the_usual_one_none` and `a_fence_that_was_sounded…` | A run that counts none, or under half, passes for one that aborts | Such a run now commits |
 | `but_not_past_a_run_that_those_stores_may_have_held` | Removed | Rovers' stores hold no vote. `relays_that_have_lost_a_run_do_not_outvote…` has the relays' |
+| `the_room_for_salts_changes_no_period_…`, `a_run_that_fills_its_period_…`, `known_issue_a_run_that_fills_…`, `known_issue_a_short_period_hides_…` | They state their period, since a new fleet now takes one that holds its whole run | The same cuts are asserted where they can still happen |
+| `a_period_that_is_too_short_to_hide_an_order_s_sender_is_named` | Gone with its warning: a new fleet always shares its blobs | `a_new_fleet_takes_a_period_that_holds_its_saves_and_its_shared_blobs` asserts that |
+| `second_crossings_do_not_reach_into_…` | Only its name, now `second_crossings_cost_no_more_air_…` | The same assertions |
 
 ## The second reading
 

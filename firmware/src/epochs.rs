@@ -155,9 +155,17 @@ impl Identity {
         let signed = announcement
             .split_last_chunk::<SIGNATURE_LEN>()
             .map(|it| it.0);
-        let (charter, enclosure, trailer) = signed
+        let (mut charter, enclosure, trailer) = signed
             .and_then(Enclosure::read)
             .ok_or("it is no announcement")?;
+        if charter.class.stated.is_none() {
+            // An earlier release made it, and stated no period.
+            let last = self.held[0].papers(store)?.charter.class;
+            let kept = last
+                .stated
+                .filter(|_| last.period_s == charter.class.period_s);
+            charter.class.stated = kept.map(|it| Stated::period(it.period_s));
+        }
         let mut recipient = self.held[0].recipient.clone();
         let secrets = recipient.open(charter.epoch, &enclosure, &[]);
         let patched = |it: &Held| enclosure.terrain(&it.papers(store).ok()?.terrain?);

@@ -79,6 +79,7 @@ fn the_layout_of_a_long_fence_on_rough_ground_with_a_slow_radio() {
     pin_layout("rough-fence", &Layout::new(sounded, 3));
 }
 
+/// If these have changed since the last release, `Choices::REVISION` must too.
 #[test]
 fn the_timetables_of_a_long_fence() {
     let shape = Layout::new(long_fence(), 1).shape();
