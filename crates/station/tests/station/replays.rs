@@ -87,13 +87,15 @@ fn fenced() -> (Roster, StationId) {
 /// in the contests, and in the blobs.
 fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
     let _ = fs::remove_dir_all(site.path("air"));
+    // A relay that has kept its disk follows no clock from before its last save, as the run started.
+    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run: 0, slot: 0 }});
+    fs::create_dir(site.path("air")).unwrap();
+    fs::write(site.path("air/clock.json"), mark.to_string()).unwrap();
     site.air = Some(Air::over(
         scenario.mesh(),
         &site.path("air"),
         Clock::Virtual,
     ));
-    // A relay that has kept its disk has no clock until that is back at its last save, as the run starts.
-    site.play_to(0, 0);
     site.start_stations(scenario.ids_of(Role::Relay));
     let timing = site.timing();
     let kind = |&slot: &u64| timing.block_at(slot).unwrap().kind;
