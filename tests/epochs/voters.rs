@@ -101,6 +101,34 @@ fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
 }
 
 #[test]
+fn a_fence_that_loses_every_disk_at_night_is_forced_on_without_a_dead_rover() {
+    let mut fleet = in_the_field();
+    let (relays, root) = (ROVERS..fleet.stations.len(), fleet.dir().join("fleet"));
+    fleet.stop(0..ROVERS);
+    fleet.play_through(2);
+    fleet.stop(relays.clone());
+    (relays.clone()).for_each(|id| Folder::of(&root, id as u16).wipe().unwrap());
+    (0..7).chain(relays).for_each(|id| fleet.start_station(id));
+    assert_eq!(fleet.census(3), "too-few-disks");
+    assert!(
+        fleet.alarms(0).contains("among them [7]"),
+        "{}",
+        fleet.alarms(0)
+    );
+    // With no rover on, it must not go on from nothing.
+    fleet.stop(0..7);
+    fleet.run(&format!("fleet force fleet --via fleet/station-{ROVERS}"));
+    fleet.play(4..=7);
+    assert_eq!(fleet.status(ROVERS)["epoch"], 1);
+    (0..7).for_each(|id| fleet.start_station(id));
+    fleet.play_until(8..14, |run| fleet.result(0, run)["count"] == 7);
+    assert_eq!(
+        json!(fleet.client(0).latest_run().unwrap())["result"]["season_sum"],
+        255
+    );
+}
+
+#[test]
 fn a_change_chooses_which_relays_vote() {
     let mut fleet = in_the_field();
     let (relays, chosen) = (ROVERS..fleet.stations.len(), ROVERS..ROVERS + 4);

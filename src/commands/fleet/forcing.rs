@@ -18,15 +18,11 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
     let (heard, unheard) = via.fixed_stations().context(
         "that station heard no fence in its last run: give --via one among the relays that are left",
     )?;
-    ensure!(
-        !unheard.is_empty(),
-        "that station heard every fixed station, so forcing would change nothing: `quiet-mesh status` says why its runs abort"
-    );
     let since = match via.status.last_commit {
         Some(it) => format!("That station last saw run {} commit.", it.run),
         None => "That station has seen no run commit since it started.".into(),
     };
-    let lines = vec![
+    let mut lines = vec![
         format!(
             "The vote goes to the {} fixed stations that it heard, and a quorum is {} of them: {heard:?}.",
             heard.len(),
@@ -41,5 +37,9 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
         ),
         "Before one of them is switched on again, give it this epoch with `rekey --catch-up`, or `fleet replace` it. `fleet voters --all` then gives the vote back.".into(),
     ];
+    if unheard.is_empty() {
+        lines.truncate(1);
+        lines.push(format!("{since} The fleet goes on from the latest run that they or the rovers now on have kept, so first switch on every rover that you can. Any later run is undone, and the tallies that it alone counted are missing until their rovers are back."));
+    }
     Ok((heard, lines))
 }

@@ -169,10 +169,13 @@ impl Epoch {
     }
 
     /// Whether a rover has committed a run after `base`. With a quorum of fixed stations that lack it, more
-    /// disks have gone back unnoticed than it can spare.
+    /// disks have gone back unnoticed than it can spare. A later era begins with no snapshot only if no rover that
+    /// is on has any.
     fn has_lost_commit(&self, base: Option<&Header>, entrants: Entrants) -> bool {
         let version = base.map(|it| self.version(it));
-        (entrants.rovers.iter()).any(|it| it.has_committed && it.snapshot > version)
+        let is_empty = base.is_none() && self.floor.epoch > 0 && self.floor.is_fixed;
+        let is_later = |it: &Entrant| (it.has_committed || is_empty) && it.snapshot > version;
+        entrants.rovers.iter().any(is_later) || is_empty && entrants.rovers.is_empty()
     }
 
     /// The entrants whose word shows that these voters have committed nothing since `base`.

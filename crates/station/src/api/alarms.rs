@@ -122,11 +122,25 @@ fn awaited_rovers(state: &State) -> Option<String> {
     let heard = report.relays_heard.or(report.rovers_heard)?;
     let missing = (state.identity.fleet.link().voters().count()).saturating_sub(heard);
     if report.stall == Some(Stall::TooFewDisks) && report.relays_heard.is_some() {
+        let relays = match missing {
+            0 => String::new(),
+            _ => format!(
+                "the {missing} relays that are not heard, among them {:?}, or for ",
+                report.awaited
+            ),
+        };
+        let fleet = &state.identity.fleet;
+        let absent = fleet.link().ids().filter(|id| !report.heard.contains(id));
+        // A relay cannot tell one rover from another.
+        let absent = match fleet.is_rover(state.identity.id()) {
+            true => format!(", among them {:?}", Vec::from_iter(absent.take(16))),
+            false => String::new(),
+        };
         return Some(format!(
-            "too many relays have lost what they saved or run from copies, and {missing} are not heard, among them {:?}. \
-             Runs wait for those, for a rover that heard the last run, or for every rover. `fleet force` goes on without \
-             them, and gives up any run that they alone hold",
-            report.awaited
+            "too many relays have lost what they saved or run from copies. Runs wait for {relays}a rover that heard \
+             the last run, or for the {} rovers that are not heard{absent}. `fleet force` goes on without them, and gives \
+             up any run that they alone hold",
+            fleet.rovers().saturating_sub(report.rovers_heard?)
         ));
     }
     (report.stall == Some(Stall::TooFewDisks)).then(|| {
