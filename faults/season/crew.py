@@ -88,9 +88,15 @@ class Crew:
         )
         return not self.open and is_over and (kind != "by-hand" or can_visit)
 
-    def later(self, change: Line, at: float, errand: Callable[[], Awaitable[None]]) -> None:
+    def later(
+        self, change: Line, at: float, errand: Callable[[], Awaitable[None]], is_final: bool = False
+    ) -> None:
         async def unless_dropped() -> None:
-            if change["change"] not in self.dropped:
+            contested = (self.epochs.get(epoch) for it in self.rivals for epoch in it[:2])
+            # No hardware is taken away until it is known whose change has won.
+            if is_final and any(it and it[0] is change for it in contested):
+                self.site.later(self.site.at + 0.01, unless_dropped)
+            elif change["change"] not in self.dropped:
                 await errand()
 
         self.site.later(at, unless_dropped)
@@ -359,7 +365,7 @@ class Crew:
         for machine in new:
             lead, lag = draw.choice((3, 1, 0, 0, -1)), draw.choice((0, 0, 1, 2))
             self.later(change, first_run - lead, partial(site.switch_on, machine))
-            self.later(change, first_run + max(lag, -lead), partial(site.hand_over, machine))
+            self.later(change, first_run + max(lag, -lead), partial(site.hand_over, machine), True)
             self.busy_until[machine.id] = first_run + 3
         if (announcement := Path(told["out"], "announcement")).exists():
             self.later(

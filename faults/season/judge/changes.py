@@ -4,6 +4,7 @@ import math
 from itertools import pairwise
 
 from ...log import Line
+from ...record import quorum_of
 from ...verdict import Verdict
 from ..record import Record, epoch_of, id_of
 
@@ -50,6 +51,12 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     # A relay that fails in mid-run may have been the one to pass it on.
     faults = (it for it in record.faults if it.get("machine") in record.relays)
     lost = {it["at"] // 1 for it in faults if since <= it["at"] < change["began"] and it["at"] % 1}
+    if not record.relays:
+        # Hardware that it shuts out has no vote on it.
+        others = {
+            it: record.members.get(it, set()) - {change["station"]} for it in (first_run - 1, *late)
+        }
+        lost = {it for it in others if len(others[it]) < quorum_of(len(record.roster(it)))}
     is_in_time = len(late) <= len(lost) or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
     if change["kind"] == "stolen" and record.relays and not change.get("has_waited"):

@@ -91,7 +91,9 @@ def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     station, since, until = request["station"], request["at"], answer["at"]
     if answer["way"] == "mqtt":
         # A gateway that has just lost its state has only dates from before that.
-        faults = record.faults_of("gateway", station, since, since)
+        dates = (it for it in record.of_type["date"] if it["t"] < request["t"])
+        dated = max((it["at"] for it in dates if it["station"] == station), default=since)
+        faults = record.faults_of("gateway", station, dated, since)
         since = min([since, *(it["at"] for it in faults if it["kind"] in STORE_LOSSES)])
     if len(gaps := record.gaps(station, since, until)) != 1:
         return bool(gaps)
