@@ -102,6 +102,8 @@ pub(crate) struct Endpoint {
     /// How many of `owed` are [`Owed::Done`].
     pub unconfirmed: usize,
     pub told: Option<Time>,
+    /// The same when it last left to retune, until it is back. Its hello omits a time that it has not proven.
+    pub left_at: Option<Time>,
     /// When it last joined, and the first block that it could play from then on.
     pub joined: Option<(Instant, Serial)>,
     /// Its plans for the coming blocks, from the next on. In a fence, the next one's and its pledge.

@@ -87,6 +87,7 @@ impl Conductor {
             self.last_newcomer = self.endpoints.now;
         }
         (self.trace).note("attach", || [id.into(), pid.unwrap_or(0) as u64]);
+        self.follow_reused_id(hello);
         self.take_claim(id, hello.place);
         self.endpoints[id].is_strict = self.is_strict(&hello.fleet.timing, pid.is_some());
         let endpoint = &mut self.endpoints[id];
@@ -100,6 +101,7 @@ impl Conductor {
         if let Some(time) = self.time_aside(hello) {
             self.set_aside(id, &hello.fleet, time);
         }
+        self.endpoints[id].left_at = None;
         self.join(id);
     }
 
@@ -108,8 +110,8 @@ impl Conductor {
         let is_kin = |it: &PublicFleet| *it != hello.fleet && it.id == hello.fleet.id;
         let is_free = |endpoint: &Endpoint| endpoint.connection.is_none() || endpoint.is_astray();
         self.fleet.as_ref().is_some_and(is_kin)
-            && self.time_aside(hello).is_none()
             && self.endpoints.own.contains(&hello.station)
+            && self.time_aside(hello).is_none()
             && is_free(&self.endpoints[hello.station])
     }
 
@@ -249,7 +251,10 @@ impl Conductor {
             match answer {
                 FromStation::AskTime => questions += 1,
                 FromStation::Built(at) => self.endpoints[id].built_at = Some(at),
-                FromStation::Retuning => self.endpoints[id].retuning = Some(self.endpoints.now),
+                FromStation::Retuning => {
+                    self.endpoints[id].retuning = Some(self.endpoints.now);
+                    self.endpoints[id].left_at = self.endpoints[id].told;
+                }
                 FromStation::Epoch(epoch) => self.endpoints[id].hardware.epoch = epoch,
                 FromStation::ShutOut(is_shut_out) => {
                     self.endpoints[id].is_shut_out = is_shut_out;

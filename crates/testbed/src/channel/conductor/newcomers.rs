@@ -38,6 +38,16 @@ impl Conductor {
         (beat.refitted.iter()).for_each(|&(id, range_m)| self.follow_range(id, range_m));
     }
 
+    /// A change that is dropped frees its ids, so a later one may give a relay's to a rover, or the reverse.
+    pub(super) fn follow_reused_id(&mut self, hello: &Hello) {
+        let (id, earlier) = (hello.station, &self.endpoints[hello.station]);
+        let is_other = earlier.boot.is_some() && earlier.hardware != hello.hardware;
+        let has_other_role = self.first_places.contains_key(&id) != hello.place.is_some();
+        if let Some(spot) = hello.spot.filter(|_| is_other && has_other_role) {
+            self.follow_move(id, spot.place);
+        }
+    }
+
     /// A relay stands where the scenario has it, whatever it believes, until an epoch changes its place.
     /// A rover gets a relay's reach as an epoch parks it, and loses that as one frees it.
     pub(super) fn take_claim(&mut self, id: StationId, place: Option<Place>) {

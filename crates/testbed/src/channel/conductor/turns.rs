@@ -83,7 +83,9 @@ impl Conductor {
             None => return None,
         };
         let seen = hello.latest.run().max(hello.decided);
-        (seen <= latest_run.run().max(time.run())).then(|| time.max(own.deadline(hello.latest)))
+        let told =
+            (self.endpoints[hello.station].left_at).map_or(hello.latest, |it| it.max(hello.latest));
+        (seen <= latest_run.run().max(time.run())).then(|| time.max(own.deadline(told)))
     }
 
     /// The last deadline of a timetable that has not been played yet.
