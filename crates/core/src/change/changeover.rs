@@ -34,7 +34,7 @@ pub struct Changeover {
     holdings: Holdings,
     /// None for a station of release 0.1.0, which has no key for announcements.
     pub courier: Option<Courier>,
-    /// What a fence's runs carry of the pending epoch.
+    /// What a fence's runs carry of the pending epoch. They leave out its first byte until that [is true](COMMITTED).
     blob: Vec<u8>,
     /// The last run that it plays in this epoch, though the next is committed and due.
     stays_through: Option<Run>,
@@ -210,6 +210,7 @@ impl Changeover {
             self.commit();
             self.stays_through = self.stays_through.max(is_late.then(|| node.keys().run()));
         }
+        let is_committed = self.passes_on_a_commit();
         let Some(courier) = &mut self.courier else {
             return;
         };
@@ -225,11 +226,8 @@ impl Changeover {
             node.announce(&[]);
             return node.hold_command(None);
         };
-        let (epoch, is_committed) = (
-            &pending.epoch,
-            pending.standing == Standing::Committed && !self.is_only_vouched,
-        );
-        let bytes = &self.blob[usize::from(!is_committed)..];
+        let (epoch, bytes) = (&pending.epoch, &self.blob[usize::from(!is_committed)..]);
+        // The lowest goes first on the air.
         let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
         node.announce(&[(turn, bytes)]);
         let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
@@ -254,11 +252,8 @@ impl Changeover {
         let (run, report) = (node.keys().run(), node.last_report());
         self.contact.end_run(&self.fleet, self.id, run, report);
         self.was_told = false;
-        let blob = &self.blob[self
-            .blob
-            .len()
-            .min((self.committed().is_none() || self.is_only_vouched).into())..];
-        let holders = node.holders(blob);
+        let blob = self.blob.get(usize::from(!self.passes_on_a_commit())..);
+        let holders = node.holders(blob.unwrap_or_default());
         let told = holders
             .iter()
             .filter(|&&id| self.fleet.index_of(id).is_some());
@@ -326,6 +321,10 @@ impl Changeover {
     /// Whether the fleet plays `run` in an epoch that the station has no keys for.
     pub fn is_shut_out(&self, run: Run) -> bool {
         (self.next()).is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
+    }
+
+    fn passes_on_a_commit(&self) -> bool {
+        self.committed().is_some() && !self.is_only_vouched
     }
 
     /// Takes the pending epoch as committed. A station that left its part of a fence at once would move the
