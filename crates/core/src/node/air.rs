@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 
 use super::Node;
+use crate::basics::IS_SMALL;
 use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
 use crate::storage::store::encode;
@@ -76,13 +77,18 @@ impl Node {
 
     /// What a fixed station had measured by the end of its last run. It saves that by itself.
     pub fn measured(&self) -> Option<Measured> {
-        let link_estimates = self.carrier.as_ref()?.link_estimates()?.clone();
+        let link_estimates = self
+            .carrier
+            .as_ref()
+            .filter(|_| !IS_SMALL)?
+            .link_estimates()?
+            .clone();
         Some((post(&self.fleet, self.id)?, link_estimates))
     }
 
     /// Takes those of an earlier start or a standby carrier, between runs, unless they are for another fence or place.
     pub fn take_measured(&mut self, measured: Option<Measured>) {
-        let measured = measured.filter(|it| Some(it.0) == post(&self.fleet, self.id));
+        let measured = measured.filter(|it| !IS_SMALL && Some(it.0) == post(&self.fleet, self.id));
         if let Some((carrier, (_, link_estimates))) = self.carrier.as_mut().zip(measured) {
             carrier.hold_link_estimates(link_estimates);
         }
@@ -99,10 +105,11 @@ impl Node {
         }
     }
 
-    /// Link estimates that cannot be read are measured again.
+    /// Link estimates that cannot be read are measured again. A microcontroller has no room for their reader.
     pub(super) fn load_link_estimates(&mut self, store: &dyn Store) {
-        let bytes = store.get(Record::LinkEstimates).ok().flatten();
-        self.take_measured(bytes.and_then(|it| read_link_estimates(&it)));
+        if !IS_SMALL && let Ok(Some(bytes)) = store.get(Record::LinkEstimates) {
+            self.take_measured(read_link_estimates(&bytes));
+        }
     }
 
     pub(super) fn save_link_estimates(&mut self) {
