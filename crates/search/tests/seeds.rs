@@ -66,17 +66,7 @@ fn they_keep_orders_and_a_state() {
 fn they_keep_them_when_own_entries_outlive_stores() {
     let reached = ["logs that outlived a store"];
     passes("--own-entries --orders", 0..30, &reached);
-    // On the fence these seeds fall short of members, which is the next test.
-    let sweep = Sweep::of::<MemoryStore>(trial("--own-entries --orders --cells"), 0..100, || ());
-    assert_eq!(sweep.failed, 0, "{sweep}");
-    assert!(sweep.coverage.contains_key(reached[0]));
-}
-
-/// Its first calm run leaves out 8 of 24 rovers.
-#[test]
-#[should_panic(expected = "fell short")]
-fn known_issue_a_fence_s_first_run_after_a_storm_counts_every_rover() {
-    passes("--own-entries --orders --cells", 76..77, &[]);
+    passes("--own-entries --orders --cells", 0..100, &reached);
 }
 
 #[test]
@@ -148,17 +138,13 @@ fn the_seeds_that_once_failed_pass() {
 #[test]
 #[should_panic(expected = "fell short")]
 fn known_issue_a_guard_that_has_just_gone_deaf_costs_no_rover() {
-    passes(
-        "--lasting --orders --runs 4 --cells",
-        7_000_049..7_000_050,
-        &[],
-    );
+    passes("--lasting --orders --runs 4 --cells", 158..159, &[]);
 }
 
 #[test]
 #[should_panic(expected = "fell short")]
-fn known_issue_a_guard_that_has_just_gone_deaf_costs_none_beside_four_ailing_relays() {
-    passes("--cells --lasting", 5_202_596..5_202_597, &[]);
+fn known_issue_a_guard_that_has_just_gone_deaf_costs_none_beside_other_ailing_relays() {
+    passes("--lasting --orders --runs 4 --cells", 25..26, &[]);
 }
 
 #[test]
@@ -177,6 +163,8 @@ fn ailing_relays_keep_no_rover_out_for_long() {
         ("--lasting --orders --runs 4 --cells", 7_000_049),
         // Relays are carried off and back, and five others of the 15 then ail.
         ("--cells --lasting", 5_202_596),
+        ("--lasting --orders --runs 4 --cells", 158),
+        ("--lasting --orders --runs 4 --cells", 25),
     ] {
         let report = Trial {
             seed,
@@ -190,7 +178,7 @@ fn ailing_relays_keep_no_rover_out_for_long() {
 #[test]
 #[should_panic(expected = "members after a third start")]
 fn known_issue_rovers_are_members_after_storms_of_restarts() {
-    let sweep = Sweep::of::<MemoryStore>(trial("--cells"), 0..30, || ());
+    let sweep = Sweep::of::<MemoryStore>(trial("--cells --own-entries --orders"), 43..44, || ());
     assert!(sweep.passed(), "{sweep}");
 }
 
