@@ -54,6 +54,8 @@ These are from `cargo test -p quiet-mesh-core --lib tests_of_sealing -- --nocapt
 A link has 17 bytes, and announcements are abridged by their parent, so a theft sends one link and a salt. The whole announcement grew by 210 bytes from a first theft to a second, nearly all of it the key tree. So links stay a small part of what already grows with each theft.
 The history also has each earlier layout of a row, and the groups of ids that share aliases.
 
+A rover that has slept through a change still misses its first run, since it gets the frames' keys from the beacon at that run's end.
+
 An epoch by hand links too, if the old operator key is at hand. If not, the relays cannot use their table, and recover as from lost disks: at once if a rover heard the last run, and otherwise once all are on.
 
 ## What a thief learns
@@ -83,4 +85,4 @@ But relays can no longer tell when an alias's hardware joined, which a handover 
 | An order that had arrived was told `withdrawn`, if its addressee had only learned it, or its sender had lost its disk | An addressee that sees the withdrawal of an order which it holds sends its receipt again, and the sender waits for that |
 
 **Not built:** relays that keep orders for a shift which overlaps no other. A result may hold only what its own members sent, and a replayed step cannot give the run's result, since its `season_sum` needs rows that are gone.
-Such an order waits at its sender, or is learned from any rover that stays on.
+Such an order waits at its sender, or is learned from any rover that stays on. The sealed state could keep whole results for the next shift to learn, but a proposal has room for one or two.

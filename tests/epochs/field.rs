@@ -451,3 +451,21 @@ fn added_rovers_keep_free_ids_and_are_told_any_other() {
     );
     assert_eq!(fleet.roster("fleet/epoch-1").name(free as u16), Some("Bo"));
 }
+
+#[test]
+fn a_lone_rover_opens_the_rows_of_a_night_with_two_thefts_and_a_new_field() {
+    let mut fleet = in_the_field();
+    fleet.stations.retain(|&id, _| id >= ROVERS);
+    fleet.change_scenario(|it| it.algorithms.insert(0, "max".into()));
+    let mut run = 2;
+    for (epoch, line) in (1..).zip(["apply fleet mesh", "stolen fleet 3", "stolen fleet 4"]) {
+        fleet.run(&format!("fleet {line} --via fleet/station-{ROVERS}"));
+        let has_begun = |_| fleet.status(ROVERS)["last_commit"]["epoch"] == epoch;
+        run = 1 + fleet.play_until(run..run + 8, has_begun);
+    }
+    fleet.switch_on(0);
+    // It gets the keys from the beacon at the end of its first run.
+    fleet.play(run..=run + 1);
+    let result = fleet.result(0, run + 1);
+    assert_eq!([&result["sum"], &result["season_sum"]], [1, 255]);
+}
