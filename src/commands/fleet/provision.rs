@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::chain::TooFewLeft;
 use quiet_mesh_core::{Catalog, Fleet, Run};
 use quiet_mesh_station::{
     NewEpoch, OperatorFolder, OperatorFolders, Parent, Roster, RosterChanges, Secret, random_secret,
@@ -108,10 +109,18 @@ impl Provision {
             &self.scenario,
             self.unfenced,
         )?);
+        let may_refuse = (!self.unfenced).then_some(&*self.scenario);
         let (mut difference, mut lines) = (EpochDifference::default(), Vec::new());
         if let Some((parent, folders)) = after {
             let last = &parent.roster;
-            roster = parent.followed_by(roster, &changes, catalog)?;
+            // A fence that cannot hide is refused for that, whatever else is wrong with the change.
+            let unhidden = |it| check_hiding(&scenario, it, Some(last), may_refuse).err();
+            roster = (parent.followed_by(roster.clone(), &changes, catalog)).map_err(|it| {
+                match it.is::<TooFewLeft>() {
+                    true => unhidden(&roster).unwrap_or(it),
+                    false => it,
+                }
+            })?;
             difference = EpochDifference::between(last, &roster)?;
             if site != parent.site || roster.origin != last.origin || roster.fence != last.fence {
                 difference.note_new_ground();
@@ -126,7 +135,6 @@ impl Provision {
                 warnings.extend(unserved.lines(was, &roster));
             }
         }
-        let may_refuse = (!self.unfenced).then_some(&*self.scenario);
         warnings.extend(check_hiding(&scenario, &roster, last, may_refuse)?);
         warnings.extend(less_the_retired(&scenario, &roster).class_warnings());
         warnings.extend(field_warnings(&self.scenario, &roster, last));
