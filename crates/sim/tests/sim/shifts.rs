@@ -251,3 +251,22 @@ fn a_coordinator_sits_through_a_run_that_it_commits_and_that_counts_nobody() {
     set(&mut crew.sim, 3, "priority", 117);
     assert_eq!(crew.work(2..4, 1)["coordinator"], 2);
 }
+
+#[test]
+fn a_rover_that_stays_on_passes_orders_between_shifts_that_share_no_run() {
+    let mut crew = Crew::new(12, 3_000.0, "census orders");
+    crew.work(0..6, 1);
+    for (key, to) in [("one", Some(8)), ("all", None)] {
+        crew.sim.order(0, order(key, to, 14)).unwrap();
+    }
+    crew.work(0..6, 20);
+    crew.work(5..12, 20);
+    crew.work(0..6, 1);
+    for key in ["one", "all"] {
+        let told = fate(&crew.sim, 0, key);
+        assert!(
+            matches!(told, Some(OrderFate::Delivered { .. })),
+            "{key}: {told:?}"
+        );
+    }
+}
