@@ -3,22 +3,8 @@
 //! Two commands of one epoch never both commit. A quorum has saved the first, so every later proposal of that
 //! epoch builds on one that names it, and has an entrant that keeps the name from being dropped.
 
-use serde::{Deserialize, Serialize};
-
-use super::{Disk, Entrant, Epoch, Header};
-use crate::{Run, StationId};
-
-/// A command, as a header names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Named {
-    /// The [serial](crate::Serial) of the epoch that is to follow.
-    pub serial: u64,
-    /// The run of the first proposal to name it, of those that this one builds on.
-    pub since: Run,
-    /// Whether it takes the fence away, and with that the voters whom a joint step would need.
-    #[serde(default)]
-    pub ends_fence: bool,
-}
+use super::{Disk, Entrant, Epoch, Header, Named};
+use crate::StationId;
 
 impl Header {
     /// Whether the rovers may be voting already. Its run then has no members and no result.

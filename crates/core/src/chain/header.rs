@@ -5,7 +5,7 @@ use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Electorate, Epoch, Named};
+use super::{Electorate, Epoch};
 use crate::basics::serial::number_of;
 use crate::{Run, StationId};
 
@@ -26,6 +26,18 @@ pub struct Header {
     /// The change that takes force once it has committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub command: Option<Named>,
+}
+
+/// A command, as a header names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Named {
+    /// The [serial](crate::Serial) of the epoch that is to follow.
+    pub serial: u64,
+    /// The run of the first proposal to name it, of those that this one builds on.
+    pub since: Run,
+    /// Whether it takes the fence away, and with that the voters whom a joint step would need.
+    #[serde(default)]
+    pub ends_fence: bool,
 }
 
 /// Names a snapshot in an entry. The greater is the newer.
