@@ -113,6 +113,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `the_room_for_salts_changes_no_period_…`, `a_run_that_fills_its_period_…`, `known_issue_a_run_that_fills_…`, `known_issue_a_short_period_hides_…` | They state their period, since a new fleet now takes one that holds its whole run | The same cuts are asserted where they can still happen |
 | `a_period_that_is_too_short_to_hide_an_order_s_sender_is_named` | Gone with its warning: a new fleet always shares its blobs | `a_new_fleet_takes_a_period_that_holds_its_saves_and_its_shared_blobs` asserts that |
 | `second_crossings_do_not_reach_into_…` | Only its name, now `second_crossings_cost_no_more_air_…` | The same assertions |
+| `a_change_warns_if_the_fleet_has_lost_its_quorum_…`, `a_replacement_that_leaves_no_quorum_…` | They play on the dense fence, since half of the thin one does not serve their rover | The same assertions |
+| `a_move_is_repeated_in_announcements_…` | **Looser.** The long announcement must be 250 bytes longer, where it was 300. A thin fence's move has fewer relays to state | It is 294 longer |
 
 ## The second reading
 

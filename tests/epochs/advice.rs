@@ -1,13 +1,13 @@
 //! What the commands tell an operator is true of the fleet as it is.
 
 use crate::common::run;
-use crate::field::{VIA, in_the_field};
+use crate::field::{VIA, in_a_dense_field};
 use crate::fleet::ROVERS;
 
 #[test]
 fn a_change_warns_if_the_fleet_has_lost_its_quorum_since_the_last_commit() {
     let warns = |lacking: usize| {
-        let mut fleet = in_the_field();
+        let mut fleet = in_a_dense_field();
         let (relays, quorum) = (
             fleet.stations.len() - ROVERS,
             fleet.status(0)["quorum"].take(),

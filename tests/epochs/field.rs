@@ -13,7 +13,22 @@ pub const VIA: &str = "--via fleet/station-0";
 
 /// It has counted `1 << id` for each rover, and played run 1.
 pub fn in_the_field() -> Fleet {
-    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fielded(Fleet::unprovisioned_fence(&["census"]))
+}
+
+/// The same with over 20 relays, so that a quorum less one is still most of them, and still serves rover 0.
+pub fn in_a_dense_field() -> Fleet {
+    let fleet = Fleet::unprovisioned("one-speaker");
+    fleet.change_scenario(|it| {
+        (it.algorithms, it.relays.thin) = (vec!["census".into()], Some(false));
+        let line = &mut it.ground.as_mut().unwrap().lines[0];
+        line.last_mut().unwrap().place.x_m = 1400.0;
+        it.lay_fence().unwrap();
+    });
+    fielded(fleet)
+}
+
+fn fielded(mut fleet: Fleet) -> Fleet {
     fleet.change_scenario(|it| it.class.period_s = 600);
     fleet.run("provision mesh --out fleet");
     fleet.count_each();
@@ -155,21 +170,28 @@ fn the_vote_is_forced_on_the_relays_that_are_left_and_the_rest_can_have_it_back(
     fleet.stations.retain(|id, _| !gone.contains(id));
     fleet.play_through(2);
     assert!(fleet.result(0, 2).is_null());
-    let said = fleet.run(&format!("fleet force fleet {VIA} --dry-run"));
+    fleet.refuses(&format!("fleet force fleet {VIA}"), "a rover may be unable");
+    let force = &format!("fleet force fleet --via fleet/station-{ROVERS}");
+    let said = fleet.run(&format!("{force} --dry-run"));
     assert!(
         said.contains(&format!("stay off: {gone:?}")) && said.contains("undone"),
         "{said}"
     );
     assert!(!fleet.has("fleet/epoch-1"));
-    let first_run = fleet.change("force fleet")["first_run"].as_u64().unwrap();
+    let forced = |fleet: &Fleet| crate::common::json(fleet.dir(), force);
+    let first_run = forced(&fleet)["first_run"].as_u64().unwrap();
     fleet.play(3..=first_run + 1);
-    assert_eq!(fleet.result(0, first_run)["follows"], 1);
-    assert_eq!(fleet.result(0, first_run + 1)["season_sum"], 255);
-    assert_eq!(fleet.change("force fleet")["stage"], "in-force");
+    // No listener that is left invites rover 0.
+    assert_eq!(fleet.result(1, first_run)["follows"], 1);
+    assert_eq!(fleet.result(1, first_run + 1)["season_sum"], 255);
+    assert_eq!(forced(&fleet)["stage"], "in-force");
 
     fleet.give(gone.clone(), "fleet/epoch-1 --catch-up");
     gone.iter().for_each(|&id| fleet.start_station(id));
-    let run = fleet.see_through(first_run + 2, &fleet.change("voters fleet --all"));
+    let run = fleet.play_until(first_run + 2..first_run + 6, |run| {
+        fleet.result(0, run)["sum"] == 255
+    });
+    let run = fleet.see_through(run + 1, &fleet.change("voters fleet --all"));
     fleet.play(run + 1..=run + 2);
     assert_eq!(fleet.status(0)["last_commit"]["voters"]["epoch"], 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 255);
@@ -249,7 +271,7 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     let is_back = |run| fleet.result(0, run)["count"] == ROVERS - 1;
     let run = fleet.play_until(run + 1..run + 20, is_back);
     let short = fleet.change("stolen fleet 4");
-    assert!(fleet.announcement_len(&short) + 300 < fleet.announcement_len(&long));
+    assert!(fleet.announcement_len(&short) + 250 < fleet.announcement_len(&long));
     fleet.see_through(run + 1, &short);
 }
 
@@ -343,7 +365,7 @@ fn the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
 
 #[test]
 fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so() {
-    let fleet = in_the_field();
+    let fleet = in_a_dense_field();
     let warns = |change: String| {
         let output = crate::common::run(fleet.dir(), &format!("fleet {change} {VIA}"));
         assert!(output.status.success());

@@ -104,7 +104,7 @@ impl Fleet {
         fleet
     }
 
-    fn unprovisioned(schedule: &str) -> Self {
+    pub fn unprovisioned(schedule: &str) -> Self {
         let fleet = Fleet::empty();
         let dir = &fleet.dir;
         let settings = format!(

@@ -15,6 +15,12 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
         !via.has_committed(),
         "that station's last run committed, so a quorum is left: `fleet replace` or `fleet retire` what is destroyed"
     );
+    // A rover may have no cell, or spend its cell on a snapshot. It would then begin the epoch alone.
+    let fleet = via.parent.roster.fleet(via.catalog)?;
+    ensure!(
+        fleet.may_vote(via.status.station),
+        "a rover may be unable to hand this in: give --via one of the fixed stations that are left"
+    );
     let (heard, unheard) = via.fixed_stations().context(
         "that station heard no fence in its last run: give --via one among the relays that are left",
     )?;
