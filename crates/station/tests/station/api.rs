@@ -286,6 +286,7 @@ fn the_status_tells_when_the_next_run_starts_even_after_a_restart() {
 
     // It does not guess at the first run of an epoch with another timing.
     site.roster.class.save_ms += 100;
+    site.roster.class.stated = None;
     let out = crate::epochs::provision_next(&mut site, 3, 2, &[]);
     crate::epochs::install(&site, 0, quiet_mesh_station::Folder::of(&out, 0)).unwrap();
     assert_eq!(site.status(0).next_run.unwrap().starts_at, next.starts_at);
