@@ -28,6 +28,9 @@ records. That model now calls the core's own `Epoch::draft`: `cargo test -p quie
 
 A copy's caveat has gone on a fence, where it cost a rover with no serial the first run of each shift. The record of runs that a rover may have endorsed stays, since it keeps a wrong clock from making a log forget an entry.
 
+**Wear.** A relay writes three times a run: before it enters, before it votes, and at the deadline. With 24 rovers, a census, orders and sites, that came to 76 kB a run over both files, or 11 MB a day, by `/proc` over 300 runs.
+Each file grew by 5 kB a run, and is rewritten at three times its live size plus 1 MiB. It was not measured with 800 rovers.
+
 **Wrong guesses.** A relay was at first behind only if it found neither file. A season then wiped every relay and put old stores back, and five tallies fell. Now only the second file proves a vote. The quorum of rule 11 was first counted by alias, which stopped being sound once aliases lasted for life. A claim now says when its rover joined, while rovers may still have the vote. And the check that a new epoch keeps
 a quorum went on counting rovers against the fence's voters, so it refused every change.
 
