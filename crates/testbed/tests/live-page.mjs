@@ -182,7 +182,7 @@ await next.stop();
 
 // A flood breaks the fence. The scenario has it, so `heal` brings back only one listener.
 const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
-const flood = relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 1010);
+const flood = relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760);
 writeRows("fenced/faults.csv", ["at,until,kind,stations", `1,2,crash,${weak}`, `1,,crash,${flood.join(" ")}`]);
 const flooded = launch("fenced", samePort, { out: "flooded-out" });
 await page.goto(await flooded.says(/http:\S+\/(?=\n)/));
