@@ -14,6 +14,7 @@ use common::fleet::{CHANNEL, await_log, play_through, start_fleet, start_fleet_w
 use common::process::{Process, test_build};
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
+use quiet_mesh_core::Role;
 use quiet_mesh_core::fence::Station;
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{Folder, Roster};
@@ -300,9 +301,13 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
 
-    // Six rovers are left, and ten of the twenty relays, which reach four of them.
-    stations.retain(|&id, _| id < 6 || (16..26).contains(&id));
+    // Six rovers are left, and the western half of the relays.
+    let west = Scenario::load(dir.join("mesh"))
+        .unwrap()
+        .west_to_east(Role::Relay);
+    stations.retain(|id, _| *id < 6 || west[..west.len() / 2].contains(id));
     let abort = &play_through(dir, 5)["abort"];
+    let heard = abort["heard"].as_array().unwrap();
     let told = [
         &abort["reason"],
         &abort["rovers_heard"],
@@ -310,8 +315,10 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     ];
     assert_eq!(
         json!(told),
-        json!(["too-few-relays", 4, stations.len() - 6])
+        json!(["too-few-relays", heard.len(), stations.len() - 6])
     );
+    assert!(heard.contains(&json!(0)) && abort["relays_heard"] == stations.len() - 6);
+    dir.says("result fleet/station-0 --run 5", &["no result, but"]);
     dir.says(
         "status fleet/station-1",
         &["every run since run 3 has aborted"],

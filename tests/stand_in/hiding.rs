@@ -95,7 +95,7 @@ fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
     let mut depot = listeners[0].1.place();
     depot.y_m += 20.0;
     (scenario.stations[..140].iter_mut()).for_each(|it| it.place = depot);
-    let most = Vec::from_iter(0..90);
+    let (most, relays) = (Vec::from_iter(0..90), scenario.ids_of(Role::Relay));
     scenario.faults = vec![
         fault(&scenario, 1, Gather, Crash, &[root]),
         fault(&scenario, 2, Contest, Crash, &[third]),
@@ -105,6 +105,7 @@ fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
         fault(&scenario, 3, Acknowledgements, Crash, &[next]),
         fault(&scenario, 3, Invitations, Pause, &[root]),
         fault(&scenario, 3, Count, Crash, &most),
+        fault(&scenario, 3, Count, Crash, &relays[relays.len() / 2..]),
     ];
     let (committed, [with, without]) = compare(&scenario);
     assert_eq!(difference(&with, &without), None);

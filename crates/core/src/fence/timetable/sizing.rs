@@ -42,6 +42,9 @@ const FRAMES_A_POOL: usize = 128;
 /// From one of a station's turns in the waves to its next.
 const SLOTS_A_TURN: usize = 32;
 
+/// A text of up to so many bytes has time to pass where few stations carry it, however short its pieces are.
+const SHORT_TEXT_LEN: usize = 1_500;
+
 /// The pieces of a short state, such as the receipts of a few orders.
 pub(crate) const SHORT_STATE: usize = 3;
 
@@ -233,7 +236,8 @@ impl Sizing {
         let crossing = self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
-        let least = self.crossing(0) + SLOTS_A_TURN / 4 * (pieces + 2).min(12);
+        let few = (SHORT_TEXT_LEN / piece_len).max(12);
+        let least = self.crossing(0) + SLOTS_A_TURN / 4 * (pieces + 2).min(few);
         (pieces <= MAX_PIECES).then_some(SpreadSize {
             piece_len,
             pieces,

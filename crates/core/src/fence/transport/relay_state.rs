@@ -208,7 +208,11 @@ impl Drafter for RelayState {
         for number in gather.holders().chain(fixed_holders) {
             holders[number / 8] |= 1 << (number % 8);
         }
-        let relays_heard = fixed.iter().filter(|it| self.fleet.may_vote(it.id)).count();
+        let (link, voters) = (self.fleet.link(), self.fleet.link().electorate());
+        let relays_heard = fixed
+            .iter()
+            .filter(|it| link.is_among(voters, it.id))
+            .count();
         let preface = Preface {
             drafter: self.index,
             announcement: self.announcement,
