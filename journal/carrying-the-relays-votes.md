@@ -31,7 +31,7 @@ One frame needs no detour, so the count lost its second play and its watch. With
 
 The proposer is still chosen by what it has heard, and by whether it played the last run. Choosing the acceptor with the newest snapshot would spare most fetches. But after a recovery, who transmits would then show that a rover was on.
 
-`sim/twins.rs` plays 20 runs with up to 70% of frames lost, and with relays that die, slow down and lose their disks. With no rovers, one, nine or all, the relays have the same plans, and the same votes after every block.
+`sim/twins.rs` plays 20 runs with up to 80% of frames lost, and with relays that die, slow down and lose their disks. With no rovers, one, nine or all, the relays have the same plans, and the same votes after every block.
 It fails if rovers' blobs go first, and if proposals are not padded. Both are planted bugs.
 
 ## Air
@@ -59,6 +59,7 @@ A radio whose period has no second play gains almost nothing, since its one gath
 - **The snapshot can simply go before the rows.** It took the listeners' first turns, which may be all that their rows have. Each time that a stale relay came back, one to three of nine rovers were left out. It now has only the waves of the first play, and on a fence with one play not their end.
 - **Any senior acceptor is the proposer.** One far down the list lost to blank relays at the centre, but had kept the holders from sending. Only one that pools its rows counts now.
 - **A relay need keep only the newest snapshot that it hears.** One that a single relay held displaced one that eight did, and neither arrived.
+- **A small fleet's padding is free.** Its spread had eight slots for each of 12 pieces, so the search took 19 short ones, and they did not pass two guards. That time is now given to the first 1,500 bytes.
 - **Rows were lost in a detour for want of time.** A longer second play brought not one more. The detour took a listener's first turns to reach 675 m, where they reach half way to the next of its colour. Padding only made that flood take its detour.
 
 ## What is left

@@ -490,5 +490,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "4253b41d3e82f7b4");
+    assert_eq!(&frames.finalize().to_hex()[..16], "e789f3ca22e94556");
 }

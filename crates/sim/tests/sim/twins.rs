@@ -1,6 +1,6 @@
 //! Whether a run commits follows from the fixed stations alone, since a change shows posts a commit.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 
 use quiet_mesh_core::{Catalog, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
 use quiet_mesh_scenario::Scenario;
@@ -24,8 +24,8 @@ struct Record {
     progress: Vec<Option<(bool, usize, bool)>>,
     /// After each run: whether it has the announcement.
     holders: Vec<bool>,
-    /// By run, the relays that saw it decided.
-    commits: Vec<usize>,
+    /// By run, the relays that saw it decided, and those that were up and did not.
+    commits: Vec<[usize; 2]>,
     /// The control. Each entry that a listener hears takes the place of a relay's frame in the spread.
     crowded_out: Option<usize>,
 }
@@ -75,7 +75,7 @@ fn play(
             _ = sim.order(id, order(&format!("{id}-{run}"), None, 400));
         }
         // So much is lost that many runs hang on a single frame.
-        let loss = *[0.1, 0.5, 0.6, 0.7].choose(rng).unwrap();
+        let loss = [0.1, 0.6, 0.7, 0.75, 0.8][run as usize % 5];
         impair(&mut sim, &scenario, |_, _| loss);
         let mut struck = Vec::from_iter(relays.choose_multiple(rng, relays.len() / 8).copied());
         struck.extend(centre[..3].iter().filter(|_| rng.random_bool(0.5)));
@@ -91,7 +91,14 @@ fn play(
             let status = |&id| sim.node(id).map(|it| it.status());
             let statuses = Vec::from_iter(relays.iter().map(status));
             if timing.block(block).kind == PhaseKind::Decision {
-                (record.commits).push(statuses.iter().flatten().filter(|it| it.decided).count());
+                let count = |saw| {
+                    statuses
+                        .iter()
+                        .flatten()
+                        .filter(|it| it.decided == saw)
+                        .count()
+                };
+                record.commits.push([true, false].map(count));
             }
             let progress = statuses
                 .into_iter()
@@ -115,7 +122,7 @@ fn play(
 #[test]
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
-    let (relays, empty) = (relays(&scenario).len(), play(&scenario, (0, false), None));
+    let empty = play(&scenario, (0, false), None);
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");
@@ -123,11 +130,11 @@ fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
         assert!(twin.holders == empty.holders, "{rovers:?}");
         assert!(twin.plans == empty.plans, "{rovers:?}");
     }
-    let kinds = [0..1, 1..relays * 3 / 4, relays * 3 / 4..relays];
-    let is_played = |kind: &Range<usize>| empty.commits.iter().any(|it| kind.contains(it));
-    assert!(
-        kinds.iter().all(is_played),
-        "none, some and most commit: {:?}",
+    let kinds = empty.commits.iter().map(|it| it.map(|count| count > 0));
+    assert_eq!(
+        BTreeSet::from_iter(kinds).len(),
+        3,
+        "none, some and all commit: {:?}",
         empty.commits
     );
 }
