@@ -50,7 +50,7 @@ For 800 rovers and 285 relays in eleven colours, on the reference radio, by the 
 | Padding, second offers and a second launch | +21 |
 | After | 1,162 |
 
-The snapshot's room was expected to save 90 ms. But a cell's blobs must still bring an announcement, and the gather a whole snapshot from relays.
+The thin fence of sixteen colours went from 1,552 to 1,365 ms. The snapshot's room was expected to save 90 ms. But a cell's blobs must still bring an announcement, and the gather a whole snapshot from relays.
 A radio whose period has no second play gains almost nothing, since its one gather must hold a fetch and the rows. A rover transmits for 2.0 ms, where it did for 3.7.
 
 ## Wrong guesses
@@ -60,6 +60,7 @@ A radio whose period has no second play gains almost nothing, since its one gath
 - **Any senior acceptor is the proposer.** One far down the list lost to blank relays at the centre, but had kept the holders from sending. Only one that pools its rows counts now.
 - **A relay need keep only the newest snapshot that it hears.** One that a single relay held displaced one that eight did, and neither arrived.
 - **A small fleet's padding is free.** Its spread had eight slots for each of 12 pieces, so the search took 19 short ones, and they did not pass two guards. That time is now given to the first 1,500 bytes.
+- **A rover's snapshot is still its most urgent blob.** Where the relays had no quorum it took every cell for ever, so a forced change that was handed to a rover never reached them. An announcement goes first now.
 - **Rows were lost in a detour for want of time.** A longer second play brought not one more. The detour took a listener's first turns to reach 675 m, where they reach half way to the next of its colour. Padding only made that flood take its detour.
 
 ## What is left

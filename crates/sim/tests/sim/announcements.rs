@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use quiet_mesh_core::{PhaseKind, Serial, StationId};
+use quiet_mesh_core::{MemoryStore, PhaseKind, Role, Serial, StationId};
 use quiet_mesh_scenario::Scenario;
-use quiet_mesh_sim::{Block, Probe, Sim};
+use quiet_mesh_sim::{Block, Disk, Probe, Sim};
 use rand::prelude::*;
 
 use crate::fence::{canyon, counted, decision, fleet};
@@ -46,6 +46,23 @@ fn too_slow(scenario: &Scenario, step: usize, len: usize, loss: f64) -> Vec<Stat
     impair(&mut sim, scenario, |_, _| loss);
     let firsts = (0..scenario.stations.len() as StationId).step_by(step);
     Vec::from_iter(firsts.filter(|&id| announce(&mut sim, id, &noise(id, len), &mut ())[1] > 0))
+}
+
+/// As when the side that committed is destroyed, and its rovers bring the others a forced change.
+#[test]
+fn a_rover_s_announcement_goes_before_a_snapshot_that_the_relays_cannot_use() {
+    let scenario = canyon(12, 2_000.0, 12);
+    let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+    for &id in &relays {
+        sim[id].store = MemoryStore::default();
+        sim.restart(id).unwrap();
+    }
+    // These stay on the air, and make no entry.
+    (relays.iter()).for_each(|&id| sim[id].disk = Disk::new(u32::MAX, None));
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+    assert_eq!(decision(&sim, 0, 3), None);
+    assert_eq!(announce(&mut sim, 5, &noise(5, 750), &mut ())[1], 0);
 }
 
 #[test]

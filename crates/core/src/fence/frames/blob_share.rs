@@ -14,9 +14,9 @@ pub(crate) enum Kind {
     Results,
     Orders,
     State,
-    Announcement,
     /// A rover's copy, which serves only a recovery.
     Snapshot,
+    Announcement,
     /// A relay's copy, for acceptors that lack it.
     Replica,
 }
@@ -40,8 +40,8 @@ impl Kind {
         Kind::Results,
         Kind::Orders,
         Kind::State,
-        Kind::Announcement,
         Kind::Snapshot,
+        Kind::Announcement,
         Kind::Replica,
     ];
 

@@ -547,7 +547,7 @@ fn blobs_and_pieces() {
     pin(
         Gathered {
             distance,
-            cargo: Cargo::Blob(blob(Kind::Snapshot)),
+            cargo: Cargo::Blob(blob(Kind::Announcement)),
         },
         "5604a98967452371570aefcdab896120706965636521",
     );
@@ -561,7 +561,7 @@ fn blobs_and_pieces() {
     pin(
         Delivery {
             distance,
-            blob: blob(Kind::Announcement),
+            blob: blob(Kind::Snapshot),
         },
         "5604a78967452371570aefcdab896120706965636521",
     );

@@ -171,8 +171,8 @@ impl BlobBuffer {
         let has_snapshot = self.first(Kind::Snapshot).is_some();
         keen.sort_by_key(|&(&label, it)| {
             Reverse(match label.kind == Kind::State {
-                // A rover that has missed a run commits only if the acceptors have the state, and a short one costs the others little.
-                true if it.blob.pieces() <= SHORT_STATE => Kind::Snapshot.label(u64::MAX),
+                // A short state costs the others little.
+                true if it.blob.pieces() <= SHORT_STATE => Kind::Replica.label(u64::MAX),
                 // A snapshot has its state with it.
                 true if self.budget.has_time_for_state && !has_snapshot => {
                     Kind::Announcement.label(u64::MAX)

@@ -180,8 +180,7 @@ impl Member {
 
     /// How much it wants its cell's blobs, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, blob_buffer: &BlobBuffer) -> u8 {
-        // One that has lost its snapshot must not win a cell from any that brings one.
-        let has_waited = blob_buffer.has_waited(label) && self.snapshot.run().is_some();
+        let has_waited = blob_buffer.has_waited(label);
         let load = self.timetable.load();
         // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
@@ -190,14 +189,9 @@ impl Member {
         let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
-            // The newest snapshot is the same from any rover, so one that also has an announcement brings it.
-            Kind::Snapshot
-                if age == 0 && blob_buffer.lacked().any(|it| it.kind == Kind::Announcement) =>
-            {
-                graded(most)
-            }
-            Kind::Snapshot | Kind::Replica => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
-            Kind::Announcement => graded(most - SNAPSHOT_GRADES - u64::from(!has_waited)),
+            // It may be the forced change without which no snapshot is of use.
+            Kind::Announcement => graded(most - u64::from(!has_waited)),
+            Kind::Snapshot | Kind::Replica => graded(most - 2 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Orders => (4 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
             // Nearly all who have anything else have the state too.
             Kind::Results => 3,
