@@ -39,3 +39,40 @@ No station can tell that message from a repeat. The two refused corrections of s
 
 Of 93 s of CPU, the driver took 39. Nearly all of that was one line, which took a range from a set: `reports.keys() - range(last + 1)` walks all 2.5 million run numbers since the start of GPS time.
 The first guesses were the judge, which takes 0.2 s, and the Python clients, which take 8.
+
+## What the judges found in the new code
+
+| Found by | What |
+|---|---|
+| Half of the first fenced seasons, and then 300 simulated runs of nine rovers | A relay that came back with an old snapshot was sent the new one in the rows' turns, and one to three rovers were left out |
+| Season 1015 | Counted inputs were lost. Every relay had lost both files, started, and then been given an old store, which it took for sound |
+| `search --cells`, one seed in 150 | Committing a run with no members unseated the coordinator |
+| Two seasons in 25 | The stand-in's clock stood for ever. A relay that had caught up with a new timetable was told an earlier time than it had seen, left, and came back, 84,000 times |
+| The day | A shift that is off while a change commits loses its first run. After a heal, relays on old keys can jam the proposal for a run. Neither is mended |
+
+Most other failures were the judges' own. They still took a change to begin by the clock, and some rover to hear every commit. [Each change to them](tests-that-changed-in-0.15.0.md) is listed.
+
+## The trade
+
+Both kinds of voter played the same scenarios in `simulate`: f9cb4fe5 with voting rovers, and cd81ea93 with voting relays. They are `generate canyon --seed 1` of f9cb4fe5, with 800 rovers and 279 relays on 30 km, and 5% of each down in every run.
+The shares are of the rovers that were on, served or not.
+
+| Rovers on, drawn afresh for six runs each | Commit if rovers vote | If relays vote | Members, if relays vote |
+|---|---|---|---|
+| 800 | 100% | 100% | 99.7% |
+| 480 | 100% | 100% | 100% |
+| 280, and then another 280 | 0% | 100% | 99.9% |
+| 30 | 0% | 100% | 99.4% |
+| 1 | 0% | 100% | 100% |
+
+A flood then took every relay on a stretch, at each of 12 evenly spaced places, for two runs. The rovers were spread out, or in the last quarter (`--stretch 0.75 1`), which is too dense for its class.
+
+| Rovers | Flood | Commit if rovers vote | If relays vote | Runs that any rover committed, of 24 | Commit in the run after the heal |
+|---|---|---|---|---|---|
+| Spread out | 1.5 km | 59.7% | 64.5% | 18, and 20 | 100%, and 100% |
+| Spread out | 3 km | 56.8% | 56.8% | 18, and 18 | 100%, and 100% |
+| In the last quarter | 1.5 km | 89.6% | **54.0%** | 22, and 16 | 91.7%, and 100% |
+| In the last quarter | 3 km | 82.8% | **49.1%** | 20, and 16 | 83.3%, and 100% |
+
+So shifts gain everything, a spread fleet loses nothing, and a fleet at one end loses about 35 points while the fence is broken. The design's geometry had foretold 86% and 46% for the last row.
+`fleet voters` can give the vote to the relays of one end, but that is public, and shows where the work is.

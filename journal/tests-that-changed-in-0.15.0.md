@@ -82,6 +82,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck three times as often, and a root that dies takes its delivery with it |
+| A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | Four known issues in `search/tests/seeds.rs` | Three have other seeds, since a fence's seeds draw other histories. That of the first run after a storm is gone: 250 seeds counted 1,703 of 1,703 | Its sweep of 100 seeds is now held to progress too. The fenced seeds of `the_seeds_that_once_failed_pass` **no longer play the histories that they were kept for** |
 | `finish_orders` in the search | On a fence, an order that has a last run or is being withdrawn gets 32 more idle runs | Relays can commit a run that no rover hears, and its sender then waits out the time for a receipt. Any other order still has five |

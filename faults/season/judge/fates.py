@@ -24,7 +24,8 @@ def judge_fates(record: Record, verdict: Verdict) -> None:
 def may_count(record: Record, request: Line, answer: Line) -> bool:
     run = answer["run"]
     followed = {it.result["follows"] for it in record.decisions.values()}
-    if run not in record.decisions and run not in followed:
+    # Only relays may have heard it commit.
+    if run not in record.decisions and run not in followed and run not in record.epochs:
         return False
     if request["station"] not in record.members.get(run, [request["station"]]):
         return False
