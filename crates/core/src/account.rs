@@ -1,6 +1,7 @@
 //! What a station answers for from run to run: what it enters, what it saves before it votes, and when
 //! it may trust its own disk.
 
+use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
@@ -82,8 +83,20 @@ impl Account {
         has_run: bool,
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
-        let (keeper, mut head, mut lineage) =
-            Account::load_log(&fleet, id, (salt, has_run), store)?;
+        let log = Account::load_log(&fleet, id, (salt, has_run), store)?;
+        Account::load_rest(fleet, id, has_run, log, store)
+    }
+
+    /// Its large frame must not lie under the log's decoding, which is the deepest that a firmware's stack gets.
+    #[inline(never)]
+    fn load_rest(
+        fleet: Arc<Fleet>,
+        id: StationId,
+        has_run: bool,
+        log: Box<(Keeper, Head, Lineage)>,
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
+        let (keeper, mut head, mut lineage) = *log;
         let is_shelved = store.get(Record::Snapshot)?.is_some();
         let is_saved = head.has_snapshot || is_shelved && lineage.newest_snapshot.is_some();
         let snapshot = snapshot_record::load_snapshot(&fleet, is_saved, store)?;
@@ -131,7 +144,7 @@ impl Account {
         id: StationId,
         (salt, has_run): (u64, bool),
         store: &dyn Store,
-    ) -> Result<(Keeper, Head, Lineage), StoreError> {
+    ) -> Result<Box<(Keeper, Head, Lineage)>, StoreError> {
         let head: Option<Head> = load(store, Record::Head)?;
         let (mut lineage, mut log) = match load::<(Lineage, Log)>(store, Record::Log)? {
             Some((lineage, _)) if lineage.station != id => {
@@ -159,7 +172,7 @@ impl Account {
         );
         let mut keeper = Keeper::new(fleet.clone(), id, log, salt, is_first);
         keeper.was_put_back = head.version != lineage.version();
-        Ok((keeper, head, lineage))
+        Ok(Box::new((keeper, head, lineage)))
     }
 
     /// Gives up the orders that another log may have offered.
