@@ -559,11 +559,13 @@ def test_a_withdrawal_outlasts_the_whole_machine(camp: Camp, crew: Subscriber, s
 def test_an_order_gets_a_last_word_at_hardware_that_is_shut_out(
     camp: Camp, crew: Subscriber
 ) -> None:
-    camp.kill("2")
+    camp.run("steer air cut 0")
     send(crew, "north", "waiting", "order", text="North", to=2)
     send(crew, "south", "waiting", "order", text="South", to=2)
     camp.run("fleet replace fleet 0 --via fleet/station-1")
-    camp.play(8)
+    camp.play(4)
+    camp.run("steer air heal")
+    camp.play(4)
     for key in ["north", "south"]:
         crew.wait(FATE, key=key, fate="unknown", error="shut-out", final=True)
 
