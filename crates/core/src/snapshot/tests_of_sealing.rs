@@ -392,6 +392,33 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
     }
 }
 
+/// The rovers may have begun to vote once the first such proposal has committed.
+#[test]
+fn only_the_first_run_that_names_the_end_of_the_fence_has_members_and_a_result() {
+    let mut table = Table::new(4, &["census"], 0);
+    table.play(|_| true);
+    let entry = (table.row_cipher).seal_entry(0, 1, &table.entry(0).0, None);
+    let inputs = Inputs {
+        rows: &[(table.row_cipher.alias(0), &entry.0)],
+        bundles: &[],
+        states: &[],
+        relays_down: &[],
+    };
+    for (since, ends_fence, counts) in [(1, true, true), (0, false, true), (0, true, false)] {
+        let mut header = (table.replica.next_header(1, &table.voter(), inputs.rows)).unwrap();
+        header.command = Some(crate::chain::Named {
+            serial: 1,
+            since,
+            ends_fence,
+        });
+        let bytes = table.replica.draft(header, inputs, table.len);
+        let proposal = table.row_cipher.open_proposal(&bytes).unwrap();
+        let (snapshot, decision) = proposal.settle(&table.fleet);
+        assert_eq!(decision.is_some(), counts);
+        assert_eq!(snapshot.row(0) != table.snapshot.row(0), counts);
+    }
+}
+
 #[test]
 fn no_length_depends_on_a_tally_a_coordinator_or_an_order() {
     let [first, second] = [0, 1].map(|secret| {
