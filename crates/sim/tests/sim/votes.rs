@@ -141,3 +141,15 @@ fn a_camp_whose_relays_have_restarted_needs_no_rover_s_blobs() {
     let count = |id| Some(decision(&sim, id, run)?.result["count"].take());
     assert!((0..40).all(|id| id == 3 || count(id) == Some(40.into())));
 }
+
+#[test]
+fn a_long_fence_that_has_lost_every_disk_recovers_from_its_rovers_at_once() {
+    let scenario = canyon(800, 30_000.0, 1);
+    let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
+    counted(&mut sim, &rovers);
+    for id in relays(&scenario) {
+        sim[id].store = MemoryStore::default();
+        sim.restart(id).unwrap();
+    }
+    assert_eq!(counted(&mut sim, &rovers).result["follows"], 0);
+}
