@@ -44,7 +44,7 @@ The first guesses were the judge, which takes 0.2 s, and the Python clients, whi
 
 | Found by | What |
 |---|---|
-| Half of the first fenced seasons, and then 300 simulated runs of nine rovers | A relay that came back with an old snapshot was sent the new one in the rows' turns, and one to three rovers were left out |
+| Two of the first three fenced seasons, and then 300 simulated runs of nine rovers | A relay that came back with an old snapshot was sent the new one in the rows' turns, and one to three rovers were left out |
 | Season 1015 | Counted inputs were lost. Every relay had lost both files, started, and then been given an old store, which it took for sound |
 | `search --cells`, one seed in 150 | Committing a run with no members unseated the coordinator |
 | Two seasons in 25 | The stand-in's clock stood for ever. A relay that had caught up with a new timetable was told an earlier time than it had seen, left, and came back, 84,000 times |
