@@ -65,5 +65,8 @@ A radio whose period has no second play gains almost nothing, since its one gath
 
 ## What is left
 
+**A very large fleet's run is longer.** 10,000 rovers on 150 km, in eleven colours, take 3.87 s, where 0.14.0 plans 3.58 s on a like ground. Their gather has one play, of 1.6 s, which holds a whole fetch and then the rows, and two launches take 0.3 s.
+Letting a fetch go in place of the rows there would save about 0.7 s, by arithmetic, and cost that run most of its members. Neither that nor a second launch only for a new proposer was built.
+
 A guard that no speaker of a detour reaches misses that run's proposal, and so casts no vote. That was 3 to 6 of 42 beside a flood of 14 listeners.
 An entry that differs from all others takes a frame of its own. The block has time for four such bitmaps, and on a long fence for a cycle of the waves more.
