@@ -26,6 +26,8 @@ const SINR_SERVED: f64 = 0.998;
 const SINR_COLOURS: u8 = 6;
 /// Under the plain rule each failure that is allowed for takes a caller too.
 const PLAIN_K: u8 = 2;
+/// Its cells overlap little, so one failure can leave out a whole camp. At this share it counts 99% of camps.
+const PLAIN_SERVED: f64 = 0.997;
 /// The thin fence's reach, in rovers' ranges. It takes an LR2021 just under 20 dBm, and puts one of the
 /// steps down from it just within a listener's hearing (`journal/the-thinner-fence.md`).
 const THIN_REACH: f64 = 7.78;
@@ -117,6 +119,9 @@ impl Scenario {
                 (usual.down_share, usual.served_share) = (0.05, SINR_SERVED);
             }
             usual.colours = SINR_COLOURS..=*usual.colours.end();
+        }
+        if self.relays.rule == Some(FenceRule::Plain) && self.relays.bears.is_none() {
+            usual.served_share = usual.served_share.max(PLAIN_SERVED);
         }
         let (least, most) = usual.colours.clone().into_inner();
         let least = (self.relays.colours).unwrap_or_else(|| self.usual_colours(least));

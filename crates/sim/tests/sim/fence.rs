@@ -354,10 +354,12 @@ fn on_a_fence_with_no_covers_a_fix_shuts_no_cell() {
 
 /// Each case is the runs before a move, and its metres. The fixes are too poor to show any.
 fn assert_moves_are_named(cases: &[(usize, f64)]) {
-    let mut scenario = dense(canyon(20, 2_000.0, 1));
+    let mut scenario = canyon(20, 2_000.0, 1);
     scenario.impairments.position_error_m = 1e6;
+    let mut listeners = relays(&scenario).split_off(12);
+    listeners.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
     for &(first_runs, moved_m) in cases {
-        for &moved in &relays(&scenario)[12..14] {
+        for &moved in &listeners[..2] {
             let (mut sim, mut place) = (
                 fleet(&scenario),
                 scenario.stations[usize::from(moved)].place,

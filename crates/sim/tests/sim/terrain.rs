@@ -6,7 +6,7 @@ use quiet_mesh_sim::air::Service;
 use rand::rngs::{SmallRng, StdRng};
 use rand::{Rng, SeedableRng};
 
-use crate::fence::{canyon, counted, decision, dense, fleet, play_until, relays};
+use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
 use crate::roots::{impair, served};
 
 /// Plays a first run that loses a tenth of its frames, in which each of `failing` loses power before
@@ -44,7 +44,8 @@ pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
 fn under(rule: FenceRule) -> Scenario {
     let mut scenario = canyon(120, 3_750.0, 1);
     scenario.relays.rule = Some(rule);
-    dense(scenario)
+    scenario.lay_fence().unwrap();
+    scenario
 }
 
 /// Stations fail in the first `blocks` of each run, among rovers in camps of `camp`.
@@ -169,13 +170,6 @@ fn nor_does_a_flood_in_mid_run() {
 
 #[test]
 fn nor_does_one_in_the_gather() {
-    let scenario = dense(canyon(600, 7_500.0, 1));
-    each_counts(99, &floods_on(scenario, PhaseKind::Gather));
-}
-
-#[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_on_a_straight_floor_with_the_default_fence() {
     floods_before(PhaseKind::Gather);
 }
 
@@ -304,5 +298,6 @@ fn nor_does_any_flood_on_another_winding_floor() {
     let mut scenario = canyon(600, 500.0, 1);
     scenario.set_ground(Some(recipe.ground()));
     generate::scatter(&mut scenario, 1, 1);
-    each_counts(99, &floods_on(dense(scenario), PhaseKind::Silence));
+    scenario.lay_fence().unwrap();
+    each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }

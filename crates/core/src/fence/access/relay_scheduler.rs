@@ -29,9 +29,9 @@ pub struct CallRequest {
 /// Where an acceptor stands on its list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Appointment {
-    /// Among all.
-    pub place: usize,
-    /// Among those that are up.
+    /// A bit for its own place, and for each in which it forwards.
+    pub places: u16,
+    /// Among those that have any.
     pub place_among_live: usize,
 }
 
@@ -249,12 +249,18 @@ impl RelayScheduler {
         }
     }
 
-    /// Makes up for those that are down: before the naming, and again once that has told it the `root`.
-    pub fn take_turns(&mut self, timetable: &Timetable, root: Option<Index>) {
+    /// Makes up for those that are down: before the naming, and again once that has told it the `acceptors`.
+    pub fn take_turns(&mut self, timetable: &Timetable, acceptors: &[Option<Index>]) {
         if self.roll_call.is_outnumbered() {
             return;
         }
-        let (down, least_pace) = (self.roll_call.down(), timetable.least_pace());
+        let down = self.roll_call.down();
+        let root = (acceptors.iter().flatten().copied()).find(|it| !down.contains(it));
+        // The waves lead to the root that was named. Only a detour leads to the one that takes its place.
+        let least_pace = match root == acceptors.first().copied().flatten() {
+            true => timetable.least_pace(),
+            false => usize::MAX,
+        };
         let detour = detour(&self.layout, self.station, root, &down, least_pace);
         self.turns = detour.unwrap_or_else(|| self.roll_call.turns());
     }
@@ -294,6 +300,15 @@ impl RelayScheduler {
             or_listen(is_due.then_some(top))
         };
         let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
+        // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.
+        let with_round = |offset: usize, slots: usize, is_inward: bool| {
+            let round = timetable.middle_round(slots);
+            let since = offset - round.len() * usize::from(offset >= round.end);
+            match round.contains(&offset) {
+                true => in_heartbeat(offset - round.start),
+                false => or_listen(has_turn(if is_inward { !since } else { since }).then_some(top)),
+            }
+        };
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
             (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
@@ -352,20 +367,22 @@ impl RelayScheduler {
                         .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },
                 Stage::Pool => as_acceptor(&|it| it.place_among_live == offset % POOLERS),
-                Stage::Offers | Stage::Locks => as_acceptor(&|it| it.place == offset % ACCEPTORS),
+                Stage::Offers | Stage::Locks => {
+                    as_acceptor(&|it| it.places >> (offset % ACCEPTORS) & 1 == 1)
+                }
                 Stage::Launch => or_listen(self.is_proposer.then_some(top)),
                 // A guard may have no turn before the waves have passed it, so each station first has a slot.
                 Stage::VoterEntries | Stage::Count => {
                     match offset.checked_sub(shape.heartbeat_slots) {
                         None => in_heartbeat(offset),
-                        Some(since) => or_listen(has_turn(!since).then_some(top)),
+                        Some(since) => with_round(since, block.slots - shape.heartbeat_slots, true),
                     }
                 }
+                Stage::Decision => with_round(offset, block.slots, false),
                 Stage::Naming
                 | Stage::Reports
                 | Stage::Gather
                 | Stage::Spread
-                | Stage::Decision
                 | Stage::Delivery => {
                     // Inward, each listener first has turns of its own.
                     or_listen(match offset.checked_sub(shape.first_turns()) {

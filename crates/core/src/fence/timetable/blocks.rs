@@ -1,6 +1,7 @@
 //! The blocks of a run, in their order. They follow from the class alone.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::beacon;
 use super::law::Law;
@@ -16,8 +17,9 @@ use crate::{Run, Slot, TAG_LEN};
 /// How often a call request, its acknowledgement and an invitation are sent.
 const REPEATS: usize = 3;
 
-/// The blocks of raises.
-const RAISES: usize = 2;
+/// The blocks of raises. A cell on a flood's shore needs word from every cover that it has left, and with two
+/// blocks lost frames often shut it.
+const RAISES: usize = 3;
 
 /// The different entries of voters that all have time to cross. Most runs have two or three.
 const VOTER_ENTRIES: usize = 4;
@@ -223,6 +225,14 @@ impl Timetable {
     /// The [pace](Shape::pace) below which the proposal would not cross in its time.
     pub(crate) fn least_pace(&self) -> usize {
         self.least_pace
+    }
+
+    /// Those of so many `slots` of waves that go to a round in which each station has its own. It takes
+    /// the cycle that one word has to spare for a flood.
+    pub(crate) fn middle_round(&self, slots: usize) -> Range<usize> {
+        let round = self.sizing.shape.heartbeat_slots;
+        let round = round * usize::from(self.load().crosses_twice && round <= CYCLE);
+        (slots - round) / 2..(slots + round) / 2
     }
 
     /// The contests of a run.

@@ -10,7 +10,8 @@ use crate::fence::frames::{Locked, Offer};
 /// One acceptor's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lock {
-    place: u8,
+    /// Its bit among the lockers, or 0 if it only passes word on.
+    own: u16,
     acceptors: u8,
     best: Option<Offer>,
     /// Its digest never changes.
@@ -20,13 +21,28 @@ pub struct Lock {
 impl Lock {
     /// For the acceptor at this `place` in a list of so many.
     pub fn new(place: usize, acceptors: usize) -> Lock {
-        assert!(place < acceptors && acceptors <= u16::BITS as usize);
+        assert!(place < acceptors);
         Lock {
-            place: place as u8,
+            own: 1 << place,
+            ..Lock::of_forwarder(acceptors)
+        }
+    }
+
+    /// For a station that is not on the list. It repeats offers and locks, and adds none.
+    pub fn of_forwarder(acceptors: usize) -> Lock {
+        assert!(acceptors <= u16::BITS as usize);
+        Lock {
+            own: 0,
             acceptors: acceptors as u8,
             best: None,
             locked: None,
         }
+    }
+
+    /// Begins a block of offers. One that was heard in the last may have died since.
+    pub fn forget_offers(&mut self) {
+        assert!(self.locked.is_none(), "the offers come before the locks");
+        self.best = None;
     }
 
     /// Takes its own draft, or one that another acceptor knows of.
@@ -64,7 +80,7 @@ impl Lock {
     }
 
     fn alone_on(&self, digest: u64) -> Locked {
-        let lockers = 1 << self.place;
+        let lockers = self.own;
         Locked { digest, lockers }
     }
 }

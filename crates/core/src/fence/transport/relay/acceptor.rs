@@ -1,4 +1,7 @@
-//! A relay that is on its own list of acceptors, from the pool to the launch.
+//! A relay that is on its own list of acceptors, or forwards for one that is down, from the pool to the launch.
+
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use super::super::lock::Lock;
 use super::super::spread::{Spread, Text};
@@ -6,7 +9,7 @@ use super::context::Context;
 use super::naming::AcceptorList;
 use crate::fence::Index;
 use crate::fence::access::Appointment;
-use crate::fence::frames::{ACCEPTORS, Offer, Sign};
+use crate::fence::frames::{ACCEPTORS, Offer};
 use crate::fence::timetable::{POOLERS, Stage};
 
 /// The grades of how well an acceptor has heard. Of one grade, the earliest on the list is the proposer.
@@ -19,53 +22,75 @@ const MERITS: usize = 8;
 pub(super) struct Acceptor {
     pub appointment: Appointment,
     pub lock: Lock,
-    acceptors: usize,
-    merit: u16,
+    /// Whether it asks for the rows that it lacks.
+    pub asks: bool,
+    /// None for a forwarder, which neither drafts nor locks.
+    merit: Option<u16>,
     draft: Option<Text>,
 }
 
 impl Acceptor {
-    /// None unless this start is on the `list`. It has heard so many frames of the gather.
+    /// None unless this start is on the `list`, or forwards for one that is `down`. It has heard so many
+    /// frames of the gather.
     pub fn appoint(
         context: &Context,
         list: &AcceptorList,
         down: &[Index],
         frames_heard: usize,
     ) -> Option<Acceptor> {
-        let acceptors = &list.listed.acceptors;
-        let place = (acceptors.iter()).position(|&it| it == context.sign && !context.is_barred)?;
-        let stations = context.format().stations;
-        let is_up = |it: &&Sign| it.number(stations).is_some_and(|it| !down.contains(&it));
-        let place_among_live = acceptors[..place].iter().filter(is_up).count();
+        let (layout, acceptors) = (&context.layout, &list.listed.acceptors);
+        let stations = list.stations(context);
+        let is_up = |it: &Index| *it == context.station || !down.contains(it);
+        let has_gap = stations.iter().flatten().filter(|it| !is_up(it)).count() > 1;
+        // A flood leaves the acceptors of its two shores out of each other's reach. So the nearest station
+        // to each that is down forwards in its slots.
+        let speaker = |station: Index| {
+            let others = layout.links(station).iter().copied().filter(|_| has_gap);
+            let live = others.chain([station]).filter(is_up);
+            live.min_by_key(|&it| (layout.apart_m(it, station).to_bits(), it != station))
+        };
+        let speakers = Vec::from_iter(stations.iter().map(|&it| speaker(it?)));
+        let is_own = |it: &Option<Index>| *it == Some(context.station);
+        let first = speakers
+            .iter()
+            .position(is_own)
+            .filter(|_| !context.is_barred)?;
+        let place_among_live = BTreeSet::from_iter(speakers[..first].iter().flatten()).len();
         let heard = MERITS * frames_heard / context.timetable.slots(Stage::Gather);
-        let grade = heard + MERITS / 2 * usize::from(context.carryover.is_senior);
+        // The detour round a flooded root leads to the first that is up. So that one proposes, and has the pool.
+        let is_rootless = has_gap && !is_up(&list.root);
+        let is_first = stations.iter().flatten().find(|it| is_up(it)) == Some(&context.station);
+        let grade = heard * usize::from(!is_rootless)
+            + MERITS / 2 * usize::from(context.carryover.is_senior);
         // Only those that pool their rows are sure to have all.
         let grade = if place_among_live < POOLERS {
             grade
         } else {
             grade / 2
         };
+        let place = acceptors.iter().position(|&it| it == context.sign);
         Some(Acceptor {
+            asks: is_first || !is_rootless,
             appointment: Appointment {
-                place,
+                places: (speakers.iter()).rfold(0, |bits, it| bits << 1 | u16::from(is_own(it))),
                 place_among_live,
             },
-            lock: Lock::new(place, acceptors.len()),
-            acceptors: acceptors.len(),
-            merit: ((grade + 1) * ACCEPTORS - 1 - place) as u16,
+            lock: match place {
+                Some(place) => Lock::new(place, acceptors.len()),
+                None => Lock::of_forwarder(acceptors.len()),
+            },
+            merit: place.map(|place| ((grade + 1) * ACCEPTORS - 1 - place) as u16),
             draft: None,
         })
     }
 
-    /// Begins a block of offers. One that was heard in the last may have died since.
+    /// Begins a block of offers.
     pub fn offer(&mut self, draft: impl FnOnce() -> Text) {
-        assert!(
-            self.lock.locked().is_none(),
-            "the offers come before the locks"
-        );
-        let (merit, digest) = (self.merit, self.draft.get_or_insert_with(draft).digest());
-        self.lock = Lock::new(self.appointment.place, self.acceptors);
-        self.lock.offer(Offer { merit, digest });
+        self.lock.forget_offers();
+        if let Some(merit) = self.merit {
+            let digest = self.draft.get_or_insert_with(draft).digest();
+            self.lock.offer(Offer { merit, digest });
+        }
     }
 
     pub fn draft_digest(&self) -> Option<u64> {
@@ -78,7 +103,7 @@ impl Acceptor {
             !context.is_barred,
             "an earlier start may have locked another draft"
         );
-        let is_best = self.lock.best().is_some_and(|it| it.merit == self.merit);
+        let is_best = self.lock.best().map(|it| it.merit) == self.merit;
         let own = self.draft.as_ref().filter(|_| is_best);
         own.inspect(|it| spread.hold_draft(it, &context.timetable));
         // A report needs no lock.

@@ -173,8 +173,8 @@ impl Relay {
             self.naming.close();
         }
         if block.stage != Watch && context.timetable.blocks()[block.index - 1].stage == Watch {
-            self.scheduler
-                .take_turns(&context.timetable, self.naming.outcome().map(|it| it.root));
+            let acceptors = self.naming.outcome().map(|it| it.stations(context));
+            (self.scheduler).take_turns(&context.timetable, &acceptors.unwrap_or_default());
             self.hearsay = Hearsay::new(context.station);
         }
         let is_again = block.nth > 0;
@@ -186,7 +186,7 @@ impl Relay {
                     .conclude(context, scheduler, hearsay, self.announcement);
                 self.naming.consider(own);
             }
-            Naming => self.scheduler.take_turns(&context.timetable, None),
+            Naming => self.scheduler.take_turns(&context.timetable, &[]),
             Invitations => {
                 self.hearsay = Hearsay::new(context.station);
                 (self.roll.unlisted(context))
@@ -279,6 +279,7 @@ impl Relay {
             Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
+            Pool if asks(block, offset) && !self.acceptor.as_ref()?.asks => None,
             Pool if asks(block, offset) => out.emit(&self.gathering.lacked(context)),
             Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
             Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),

@@ -42,10 +42,12 @@ impl AcceptorList {
             let cost = |&(station, _): &(Index, Sign)| {
                 let is_close =
                     |&(other, _): &(Index, Sign)| layout.apart_m(other, station) < apart_m;
-                (
-                    chosen.iter().any(is_close),
-                    layout.apart_m(root, station) as u64,
-                )
+                // Any that must stand close to another stand furthest out, so one flood takes under half.
+                let from_root_m = layout.apart_m(root, station) as u64;
+                match chosen.iter().any(is_close) {
+                    true => (true, u64::MAX - from_root_m),
+                    false => (false, from_root_m),
+                }
             };
             let others = heard.clone().filter(|it| !chosen.contains(it));
             match others.min_by_key(cost) {
@@ -87,6 +89,12 @@ impl AcceptorList {
             root,
             listed,
         })
+    }
+
+    /// The acceptors, from the root outward.
+    pub fn stations(&self, context: &Context) -> Vec<Option<Index>> {
+        let acceptors = self.listed.acceptors.iter();
+        Vec::from_iter(acceptors.map(|it| it.number(context.format().stations)))
     }
 
     fn is_better_than(&self, other: &AcceptorList) -> bool {
