@@ -39,6 +39,7 @@ Older entries use older words, which the first of these lists.
 | [A broker only carries](a-broker-only-carries.md) | The gateway checks its keys against the station's log, and keeps none at the broker | Stands |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [The thinner fence](the-thinner-fence.md) | Even listeners, guards in pairs, more reach and more colours: under 200 relays for 280 | Stands |
+| [Floods on the thinner fence](floods-on-the-thinner-fence.md) | Forwarders for flooded acceptors, a round in the middle of each tally, and a third block of raises | Stands |
 | [Where the time goes](where-the-time-goes.md) | The main job's time, phase by phase, beside its limit and the air's floor | Stands |
 | [A cheaper station](a-cheaper-station.md) | Four threads, a cheaper start and a demo in memory, and what keeps the rest | Stands, short of its aims |
 | [Timetables that take turns](timetables-that-take-turns.md) | One conductor plays each side of a break in its own part of the period | Stands, but not on shards |

@@ -4,12 +4,12 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
-| `nor_does_any_flood_on_another_winding_floor`, `rovers_are_counted_with_stations_down_…` | They play the fence of 11 colours | The limits are the same. **The default fence missed them:** 98.85% on one flood's shore, and 98.99% in twelve runs of 120 rovers |
-| `nor_does_one_in_the_gather` | It plays the fence of 11 colours. On the default fence it is a known issue | **The default fence is weaker here:** one flood of eight costs the run |
-| `the_main_job_fits_its_air_time_…`, `a_relay_that_was_moved_is_named`, `a_rover_that_leaves_the_fence_…` | They play the fence of 11 colours. The last says `--unfenced`, since the rover that leaves was a guard that the fence needs | Their limits are the same. The first also holds the default to 1,000 stations and 1.6 s. On the default fence a move of 40 m before the first run was missed |
+| `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |
+| `a_relay_that_was_moved_is_named`, and its known issue | They move the first two listeners from the twelfth relay on. The thirteenth of the new fence is a guard | They moved two listeners before, by the same metres. [Guards miss such moves on either fence](floods-on-the-thinner-fence.md#moves) |
+| `the_main_job_fits_its_air_time_…`, `a_rover_that_leaves_the_fence_…` | They play the fence of 11 colours. The last says `--unfenced`, since the rover that leaves was a guard that the fence needs | Their limits are the same. The first also holds the default to 1,000 stations and 1.6 s. **The default's air is held only to that** |
 | `known_issue_nor_does_one_near_the_floor_s_end_…` | It is a plain test, since its new fence passes | Its cause is not mended, and another layout may show it |
-| The controls of `lost_power_does_not_add_up_…`, `stations_that_lose_power_…` and `a_single_deaf_post_…` | k = 1 for 2, on 11 colours; a frail fence that bears 1%; any of three fences with no callers | The old controls' new fences leak too little to fail. **The first control is coarser.** What is asserted of the sound fence is the same |
-| Three of `breaks`, `a_move_names_the_rovers_…`, two of `shapes::fences`, two of `tools::fencing`, and the pinned frames | Their set-ups and figures follow the new places and reach | The same is asserted. No frame's layout changed |
+| The controls of `lost_power_does_not_add_up_…`, `stations_that_lose_power_…` and `a_single_deaf_post_…` | k = 1 for 2, on 11 colours; a frail fence that bears 1%; any of three fences with no callers | The old controls' new fences leak too little to fail. **All three controls are coarser,** and the first no longer shows that the default's kind of fence can fail. What is asserted of the sound fence is the same |
+| Three of `breaks`, `a_move_names_the_rovers_…`, two of `shapes::fences`, two of `tools::fencing`, and the pinned frames | Their set-ups and figures follow the new places and reach | The same is asserted, but that `plan` now prices the fence of 11 colours where it priced none. `breaks` asks for `--bears 0.14` and adds a relay, so it does not play the default. No frame's layout changed |
 | `the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again` | Its station is of an epoch by hand, not of another shift | Another shift is now played, not refused. The wait and its times are the same |
 | `a_fleet_takes_a_flawed_fence_only_on_request_…`, `one_flaw_that_a_fleet_has_lets_no_other_in` | `--bears 0.05` is no flaw now. The second uses the plain rule as its other flaw | `a_fence_that_lacks_guards_is_refused_until_plan_has_mended_it` refuses the fences that do leak |
 | `stated_shadowing_gets_a_thicker_fence_…` | Its thin epoch keeps the fleet's rows. It had too few, which is now the first error | The same refusal is asserted |

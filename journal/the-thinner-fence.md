@@ -25,7 +25,7 @@ The other 25 to 30 relays are guards, nearly all for deaf posts. **So the goal o
 | Search with each guard standing for two | 167 + 25. Rivers no better | Kept, since it weighs the true cost from the start |
 | Colours follow how tightly the floor winds | Rivers 188–200 to 188–198 | Cells of one colour must be apart as the crow flies |
 | Floods weigh 25 shares as before, not 12 | About 3 more: 193 to 200 on ten floors | At 12 a flood parted a straight floor in 4% of draws. At 18 a test of floods failed |
-| *Dropped:* only guards may span a flood | 203 to 211 | Tried against the run that [a flood in the gather](../known-issues/README.md#stalls) costs on a straight floor. Whether it cures that was not seen |
+| *Dropped:* only guards may span a flood | 203 to 211 | Tried against the run that a flood in the gather cost on a straight floor. [The cause was elsewhere](floods-on-the-thinner-fence.md) |
 
 **A lone guard does harm.** A listener raises no more than it must. With one guard beside it, it stops at the least raise, and that guard is then the only cover over a deaf post. With none it raises, and six far listeners cover the post. So the search has a ridge between none and two.
 

@@ -120,7 +120,8 @@ impl Scenario {
             }
             usual.colours = SINR_COLOURS..=*usual.colours.end();
         }
-        if self.relays.rule == Some(FenceRule::Plain) && self.relays.bears.is_none() {
+        let is_new = self.relays.bears.is_none() && self.relays.thin != Some(false);
+        if is_new && self.relays.rule == Some(FenceRule::Plain) {
             usual.served_share = usual.served_share.max(PLAIN_SERVED);
         }
         let (least, most) = usual.colours.clone().into_inner();

@@ -57,7 +57,7 @@ fn a_run_commits_although_nine_relays_at_the_centre_die_in_it() {
 fn known_issue_a_run_commits_although_the_fence_breaks_between_the_centre_and_the_voters() {
     let scenario = in_the_west();
     let mut struck = relays(&scenario);
-    struck.retain(|&id| (1_900.0..3_450.0).contains(&east_m(&scenario, id)));
+    struck.retain(|&id| (1_900.0..3_850.0).contains(&east_m(&scenario, id)));
     let sim = fleet_with_voters(&scenario, |&id| east_m(&scenario, id) < 1_900.0);
     outlives_deaths_in_the_gather(sim, &scenario, &struck);
 }

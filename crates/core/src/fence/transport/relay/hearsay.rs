@@ -104,6 +104,14 @@ impl Hearsay {
         roll_call.miss_the_flooded(&self.heard_of, self.heard.count_ones() as usize);
     }
 
+    /// Those that are said to be down, and of which this watch has had no word. One that is only said to be
+    /// would be jammed by a forwarder.
+    pub fn gone(&self, context: &Context, roll_call: &RollCall) -> Vec<Index> {
+        let is_heard = |it| self.heard & bit(&context.layout, context.station, it) != 0;
+        let down = roll_call.down().into_iter();
+        Vec::from_iter(down.filter(|&it| !is_heard(it) && !self.heard_of.contains(&it)))
+    }
+
     /// Whether it hears a listener that it or its hearers have answered in vain. That one's acceptors would jam its own.
     pub fn is_exposed(&self, layout: &Layout) -> bool {
         self.listeners.iter().any(|other| {

@@ -72,6 +72,8 @@ pub struct Relay {
     scheduler: RelayScheduler,
     roll: Roll,
     hearsay: Hearsay,
+    /// Those that the last watch found to be down.
+    gone: Vec<Index>,
     naming: BestList,
     cell: Cell,
     gathering: Gathering,
@@ -138,6 +140,7 @@ impl Relay {
             ),
             roll: Roll::new(link_estimates),
             hearsay: Hearsay::new(station),
+            gone: Vec::new(),
             naming: BestList::default(),
             cell: Cell::new(&context),
             gathering: Gathering::new(&context),
@@ -175,6 +178,7 @@ impl Relay {
         if block.stage != Watch && context.timetable.blocks()[block.index - 1].stage == Watch {
             let acceptors = self.naming.outcome().map(|it| it.stations(context));
             (self.scheduler).take_turns(&context.timetable, &acceptors.unwrap_or_default());
+            self.gone = self.hearsay.gone(context, self.scheduler.roll_call());
             self.hearsay = Hearsay::new(context.station);
         }
         let is_again = block.nth > 0;
@@ -207,12 +211,9 @@ impl Relay {
             }
             Gather if is_again => self.gathering.recall(route),
             Pool => {
-                let (down, heard) = (
-                    self.scheduler.roll_call().down(),
-                    self.gathering.frames_heard(),
-                );
+                let heard = self.gathering.frames_heard();
                 self.acceptor = (self.naming.outcome())
-                    .and_then(|list| Acceptor::appoint(context, list, &down, heard));
+                    .and_then(|list| Acceptor::appoint(context, list, &self.gone, heard));
                 self.scheduler
                     .appoint(self.acceptor.as_ref().map(|it| it.appointment));
             }
