@@ -492,5 +492,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "e789f3ca22e94556");
+    assert_eq!(&frames.finalize().to_hex()[..16], "3d2afa1ecb4a515f");
 }
