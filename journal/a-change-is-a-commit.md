@@ -33,11 +33,11 @@ Relays now vote, so a commit shows nothing of the rovers and needs none. [The ru
 - **That new hardware loses nothing by waiting.** A spare that is switched on after the commit must listen for one run. A move's new relays wake one hop a run. `--wait` and `rekey --catch-up` lift that. A roaming rover needs no wait, since only an invitation under its own keys makes it speak.
 - **That the rehearsal of a move needed no change.** It counted the relays in their crates among the voters, and refused every long move.
 - **That a theft can always go ahead of a change that is due with the same run.** The old case of a theft behind a longer period showed otherwise. Two rovers of one camp handed in one each, the other got the cell, and was committed a run before the theft arrived. The command had exited 0.
-- **That any station can hand in `fleet force`.** A rover may have no cell, and one with a newer snapshot than a stalled fence spends every cell on that. It then began the epoch alone. The command now takes only a fixed station.
+- **That any station can hand in `fleet force`.** A rover may have no cell, and one with a newer snapshot than a stalled fence spent every cell on that. It then began the epoch alone. The command now takes only a fixed station.
 
 ## What is left
 
-- In the first run after a heal, a part that missed a change still transmits in its slots. Once, with two more relays dying in that run, no rover heard the proposal. That part could keep quiet once it hears frames that it cannot open.
+- In the first run after a heal, a part that missed a change still transmits in its slots. With 8 such relays of 28 the run aborts with `too-few-votes`, and the next commits. That they drown the other part is inferred, not traced. They could keep quiet once they hear frames that they cannot open.
 - An epoch by hand, and one that was waiting under 0.14.0, still begin by the clock. So the folder code keeps several waiting epochs.
 - A command never expires. One that was given to a rover which then went off takes force when that is back, if its parent is still in force.
 - `rekey` and the `fleet` commands cannot see which command a proposal names. If one displaces that at a station, the others bring it back.

@@ -15,7 +15,7 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
         !via.has_committed(),
         "that station's last run committed, so a quorum is left: `fleet replace` or `fleet retire` what is destroyed"
     );
-    // A rover may have no cell, or spend its cell on a snapshot. It would then begin the epoch alone.
+    // A rover may have no cell among the relays that are left. It would then begin the epoch alone.
     let fleet = via.parent.roster.fleet(via.catalog)?;
     ensure!(
         fleet.may_vote(via.status.station),

@@ -119,6 +119,13 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
         Some(it) => format!("last commit: run {}, in epoch {}", it.run, it.epoch),
         None => "last commit: none since that station started".into(),
     });
+    let earlier = status.last_commit.map(|it| it.voters);
+    lines.extend(earlier.filter(|it| usize::from(it.quorum) != status.quorum).map(|it| {
+        format!(
+            "That run still needed {} of epoch {}'s voters. The vote passes once enough of the new ones are on.",
+            it.quorum, it.epoch
+        )
+    }));
     lines.extend((!via.is_with_fleet).then(|| {
         "That station is silent or cut off, so the fleet may have gone on without it.".into()
     }));
