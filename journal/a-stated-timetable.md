@@ -53,6 +53,19 @@ We took the new run for shorter everywhere, and deleted the choice to leave out 
 
 A save of 19 ms would start and never commit, so half is the least, and below it a station refuses.
 
+## The firmware's heap
+
+The peak in KiB through `firmware/run`'s theft, one play each, on an emulated board with more memory and a deeper stack so that no play ends early. The real board has 211.
+
+| Rovers | Comparing timetables | Expanding one |
+|---|---|---|
+| 100 | 122 | 70 |
+| 800 | 193 | 158 |
+| 2,000 | Not played | 324 |
+
+With 203 KiB of heap and 48 of stack, the whole play passes at 800. So the search was part of the cause. The rest grows by about 135 bytes a rover, and was not traced.
+The code grew by 2.9 kB, since the firmware still chooses for an epoch that an earlier release made.
+
 ## What is left
 
 - Of the 103 that outgrow their period, 96 have 10,000 rovers. With the default `save_ms`, the other two have 800 rovers with a state of 1,500 bytes on LoRa, at a `period_s` of 1 or 2. A shorter run removes these with no change to the converter.

@@ -5,4 +5,4 @@ Found by playing `firmware/run` with its default of 800 rovers, to check the man
 As the board took a new epoch it panicked: "memory allocation of 11264 bytes failed", with 184 of 211 KiB in use.
 `Papers::fleet` builds the new epoch's fleet beside the one in force. In it `Class::timetable` compares several timings, and `Phases::from` asked for the 11 KiB.
 
-It is open.
+Stations now expand [a stated timetable](../a-stated-timetable.md#the-firmwares-heap), and 800 rovers fit. 2,000 do not.
