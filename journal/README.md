@@ -43,7 +43,7 @@ Older entries use older words, which the first of these lists.
 | [Where the time goes](where-the-time-goes.md) | The main job's time, phase by phase, beside its limit and the air's floor | Stands |
 | [A cheaper station](a-cheaper-station.md) | Four threads, a cheaper start and a demo in memory, and what keeps the rest | Stands, short of its aims |
 | [Timetables that take turns](timetables-that-take-turns.md) | One conductor plays each side of a break in its own part of the period | Stands, but not on shards |
-| [Changes in the core](changes-in-the-core.md) | One pending epoch, which begins where runs commit or the fence is whole, and a search that plays changes over the air | Its confirming gave way to [a commit](a-change-is-a-commit.md) |
+| [Changes in the core](changes-in-the-core.md) | One pending epoch, and a search that plays changes over the air | In part. [A commit](a-change-is-a-commit.md) replaced its rule for when an epoch begins |
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
@@ -58,7 +58,7 @@ Older entries use older words, which the first of these lists.
 | [Binding a folder to its machine](binding-a-folder-to-its-machine.md) | A folder starts only on the machine of its first start, until `bind` moves it | Stands |
 | [Running totals](running-totals.md) | A tally's writer sends its count, and the tally takes the greater | Stands |
 | [A stated timetable](a-stated-timetable.md) | A roster states its period and its timetable's choices, and the converter works out the period of 0.14.0 | Stands |
-| [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
+| [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why, and which checks are weaker | Record |
 | [A fence is judged by its relays](judging-a-fence-by-its-relays.md) | `provision`, `plan` and each change measure what lost power would expose | Stands |
 | [The parts list, against its sources](the-parts-list-against-its-sources.md) | Every relay hears low, and the planner allows for losses and weak radios | Stands |
 | [The operator keeps only a key](the-operator-keeps-only-a-key.md) | A command reads its parent from a station, and the key tree's record travels with the announcement | Stands |

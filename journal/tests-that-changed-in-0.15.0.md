@@ -28,7 +28,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The tests of `dropped` in `forced` | The old hardware comes back by a second `--replace` | The same answers are asserted |
 | `a_fleet_with_most_rovers_gone_…`, `one_epoch_doubles_the_rovers_…`, and others that changed `period_s` on the side | They start with a period that holds the longer run, or change `save_ms` | The timetable still changes |
 | `tests/epochs/seasons` | Removed | `faults/season` now also plays epochs by hand, catch-ups and added algorithms. `fleet-of-0.14.0.sh` plays the upgrade |
-| `a_theft_takes_three_runs_though_another_change_came_a_run_before`, `a_theft_in_every_run_…` | The first is a known issue, and the second is removed | **The promise is weaker:** a theft waits for a change under way |
+| `a_theft_takes_three_runs_though_another_change_came_a_run_before`, `a_theft_in_every_run_…` | Both are removed | **The promise is weaker:** a theft waits for a change under way |
 | `the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept` | It is the core's `the_tally_of_a_rover_that_the_roster_has_lost_is_kept` | No command makes such an epoch now. **It checks the rows alone,** where the old one played a fleet |
 | `an_operator_key_that_was_replaced_…` | Its control is a station that has had no new key | The forgery is refused as before. **A station that holds an epoch by hand now refuses the true epoch before it too** |
 | `an_announcement_opens_for_the_hardware_…`, `each_fleet_draws_its_own_ground_secret_…` | A station that skips an epoch is given the next with `--catch-up`, and no longer takes the skipped one afterwards | An offer must name the epoch in force. The same keys and secrets are compared |
@@ -48,19 +48,18 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_python_hears_an_answer_that_has_no_room_…` | The broker's limit is 60 bytes more, for the message's `fleet` | The answer still has no room for its request |
 | `test_orders_keep_their_age_or_stay_withdrawn_…`, `test_a_withdrawal_outlasts_…` | They expect `withdrawn` after a run, which now commits it | The same fates and inbox |
 | `an_order_that_only_its_sender_committed_…` | An order to one rover is delivered by run 0, not 2 | It asserts that the rover has learned run 0, and still that run 2 repeats the order |
-| `under_random_faults_no_run_is_undone_…`, again | One more run may carry an order after the run that `delivered` names | That is the run whose late receipts deliver it. Only holders of the named run or an earlier one count. It is looser by that one run |
 | `replays::a_listeners_draws_never_sound_twice`, and the two of pledges | The first plays from slot 0 to the offers, since a relay now saves in a run and will not play what comes before that again. The others have five pledges, since the poll's five are gone | The same draws are compared, and every pledge is asked for |
-| `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` | The list is still exact |
+| `a_power_cut_at_any_step_of_a_changeover_…` | The identity's files include `machine` and `may-have-voted` | The list is still exact |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It asks before the image's first commit | Asked two runs later, as it was, it is now a test that passes |
 | A season's bare MQTT client | Its repeats carry the date or the `given`, as the manual says, and it repeats an `unknown` that is not final | The judge is unchanged. `test_a_bare_key_counts_once_…` has the repeats with no date |
 | `twins_have_one_fence_…`, `a_fleet_can_be_changed_after_its_floor_…` | A move may take one run more | Not as strict, [by design](changes-in-the-core.md#why-a-change-needs-a-confirmation). Every other change keeps its limit, and no run may be lost |
 | `a_theft_takes_force_once_the_only_station_that_has_it_is_back` | The theft is in force with the third run after the heal, not the second | One run later, by the same design. It now asks for every rover in the two runs before |
 | `known_issue_the_small_side_of_a_broken_fence_…` | It passes, and goes on through the heal | Stricter |
 | `an_epoch_that_is_forced_on_one_relay_…`, `…_on_a_stopped_relay_does_not_spread_part_of_the_way` | The others may take the epoch, all together | The count in each of 20 runs is as it was, and the others must end in one epoch |
-| `with_no_fence_a_forced_epoch_is_passed_on_only_if_…`, `a_rover_that_a_later_epoch_retires_…`, `a_relay_that_moves_gets_the_keys_…` | An epoch is handed over only as a child of the one in force, or with `--catch-up` | The same runs, inputs and keys are asserted |
+| `a_rover_that_a_later_epoch_retires_…`, `a_relay_that_moves_gets_the_keys_…` | An epoch is handed over only as a child of the one in force, or with `--catch-up` | The same runs, inputs and keys are asserted |
 | `a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory` | Gone | Only a take-back let such a station go on |
 | `outlook/tests.rs`, `announcements_spread_in_turn_…` | The first is gone, with the overlapping epochs that it ordered. The second has one announcement at a time | `search --changes` kills at each write, though not on the daemon's files |
-| `a_fixed_station_judges_by_the_relays_alone` | It has moved to `core/src/change/contact.rs` | The same two reports, at a free rover and at fixed stations |
+| `a_fixed_station_judges_by_the_relays_alone`, `on_the_larger_side_only_the_relays_beside_a_break_search` | Removed | `no_rover_bears_on_what_a_fence_sends_…` replaces the first. **No unit test pins which relays search** |
 | `replaced_hardware_that_returns_keeps_the_total_…`, of this release | It expects the total to be dropped and listed, until it comes again | [Keeping it undid corrections](running-totals.md#what-follows-from-it). The sum and the list are exact |
 | `an_image_on_another_machine_votes_only_…`, of this release | Its control no longer runs `bind`, which is now always a move | The control still commits on the folder's own machine |
 | The fence tests of `tests/modem.rs` | Each modem repeats its clock while the others are plugged in. On a busy machine that took over the 10 s after which a station gives a silent modem up | Only the set-up changed |
@@ -69,9 +68,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_unary_number_with_no_end_stops_past_the_frame` | It is a line of `every_read_past_the_end_is_an_error` | That tries nine other reads too |
 | `test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out` | The rover is cut off for its last run, where two others were killed. A station is now shut out for good only once the change has committed | The same answers, for an input that no run counted |
 | `an_order_that_is_sent_again_after_a_wipe_…` | An order that a lost disk had taken, and whose last run has passed, is `unknown` where it was `expired` | The old answer was false for an order that had arrived. It still pins one answer, and `check` still refuses `unknown` from a sound disk |
-| The rule for `delivered` in `faults/orders.py` | An addressee that aborted the run counts if it has learned it, or holds an earlier run that carried the order | Such a rover gives a receipt now, and the old rule failed a sound play. Its control now takes those away too, and is caught. A second reader found that it had no bound in time, so it now has `check`'s. No control plays that bound |
+| The rule for `delivered` in `faults/orders.py` | An addressee that aborted the run counts if it has learned it, or holds an earlier run that carried the order | Such a rover gives a receipt now, and the old rule failed a sound play. Its control now takes those away too, and is caught. A second reader found that it had no bound in time, so it now has `check`'s. A control plays that bound |
 | `plant-bugs`, `known-issues/lib/fleet.py`, `a_change_of_the_bytes_…` | The relay's assertion that a whole proposal stays counts as a catch. Replacements go one at a time. The digest of layout 7 is pinned anew | The first is slightly weaker, since it counts for any planted bug. Changes no longer overlap, and layout 7 is new in this release |
-| `an_add_waits_on_the_side_that_commits_…` | It expects the add to wait for the heal, where it began during the break | Its beginning showed posts a commit |
 | `check`'s rule for `delivered` | A learned result counts if the rover told it later, and a run had counted that rover between the order's run and the answer | The first rule took the time of the question for the time of learning. It failed a sound play, in which the addressee had committed the next run and was asked six runs later. A rover that never tells the result, or was in no run since, still fails. The storm test checks the exact moment |
 | `under_random_faults_no_run_is_undone_…` | It also counts the holders at the moment when `delivered` is first told, and allows no later run to carry the order | The second reader found that counting them after the calm runs proved almost nothing |
 | `an_order_is_delivered_only_once_its_addressee_holds_it` | `delivered` may name the run that the addressee learned, where it had to name the repeat | A learned result is a receipt now. The test reads the order from the addressee's own store, in the run that is named |
@@ -81,7 +79,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
-| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck three times as often, and a root that dies takes its delivery with it |
+| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | Four known issues in `search/tests/seeds.rs` | Three have other seeds, since a fence's seeds draw other histories. That of the first run after a storm is gone: 250 seeds counted 1,703 of 1,703 | Its sweep of 100 seeds is now held to progress too. The fenced seeds of `the_seeds_that_once_failed_pass` **no longer play the histories that they were kept for** |
@@ -104,7 +102,6 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The judge of `search --changes`, and its known issue with no fence | Every epoch needs a decided run and a quorum of holders. The known issue is a plain sweep | Four fifths of the fence no longer pass, and operators now use stations that are cut off too |
 | `search/tests/voting` | It calls `Epoch::draft`, and each control misleads that. An old store beside its second file loses nothing now, and the roster has one rover that never comes | Every control still gives its breach. One more case has every rover |
 | `a_station_names_the_relay_to_mend_…` | Its runs abort for want of relays, since ten missing rovers stop none | The relays that are left hear four of its rovers. It asserts the same three fields, and the same alarm |
-| `a_power_cut_at_any_step_of_a_changeover_…` | `identity` has one more file, which is empty | It still lists every file |
 | Tests that struck, watched or compared the poll or the heartbeat: in `pledges`, `crowds`, `loads`, `sinr`, `theft`, `replays`, `stand_in/hiding`, `hand/guards`, `relay_scheduler` and the audit's `failing=votes` | They take the blobs for an open cell, and the count for the vote. `an_answer_to_the_roll_call_promises_nothing_after_the_heartbeat` and its planted bug are removed | Those phases are gone. A stale invitation is now also tried in the blobs |
 | The audit's controls `fixed-poll` and `half-vote` | They are `fixed-calls` and `no-noise`, and act in every open cell | The verdicts and limits are the same. **Planted in the blobs alone, which have under 20 rounds, neither was caught in so few runs** |
 | `floors`, the floods in `gaps`, `…half_of_a_long_fence…`, `a_quorum_commits_beyond_links…`, and the known issue of a break in mid-run | Only the relays that stay up, or on the rovers' side, are voters | They test routes, and every rover must still be counted. With all relays voting those fences have no quorum |
@@ -142,13 +139,11 @@ It did not read the firmware's tests, the pages' tests, most unit tests inside `
 
 | What | Cure |
 |---|---|
-| A theft just after another change takes four or five runs, where two tests held it to three. It is a known issue | Let it go ahead of any change that has not begun |
-| With no fence two rival epochs can both begin, which is a known issue. `rovers_that_begin_an_epoch_that_was_taken_back_are_the_only_ones_to_commit` showed on daemons that only one side then commits, and has no successor there | Play it with two copies of the operator's folder |
+| A theft just after another change takes four or five runs, where two tests held it to three | Let it go ahead of any change that has not begun |
 | A bare MQTT repeat after a lost gateway state and log ends `unknown`, and a refused correction is judged afresh. Five tests and the season's bare client now send dates. The season's judge also sees no `undated` or `unconfirmed` answer that is not final | The changelog has the step. Keep one client in the season that sends no date |
 | `check` passes a `delivered` that was told before its addressee learned the result, if a run had counted that rover. The storm has orders to all only | Record when a rover learns a result |
 | `check` takes the roster of any run up to the answer, aborted ones too. No verdict tests that, or the rule for an earlier carrier | Take only decided or followed runs, and add both verdicts |
-| The seeded seasons of `tests/epochs` are gone, and a play of `faults/season` cannot be repeated. None plays a rest, so the judge's rules for rests are idle | Put `rest` back among the crew's changes |
-| `tests/epochs/skips` held that a number which is no run is no abort. A rest [is told as aborts](the-old-cases-on-0.15.0.md#what-has-come-back), and no test objects | Give a rested number no outcome, and restore the test of the export |
+| The seeded seasons of `tests/epochs` are gone, and a play of `faults/season` cannot be repeated. | Play seeded seasons on a held clock |
 | Nothing crashes at each step of taking an announcement on real files, as `outlook/tests.rs` did | Do so for one change and its rival |
 | `a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_…` and `a_start_while_it_was_shut_out_…` are gone, but a theft that drops a retirement reaches the same state. Played once, such a rover was back in the second run after it came into reach | Restore both with a theft |
 | `an_epoch_that_0_2_0_made_by_hand_gives_up_its_number`, and its twin for 0.3.0, are gone | Restore them, or show that the tests of those releases' take-backs cover them |
@@ -156,3 +151,35 @@ It did not read the firmware's tests, the pages' tests, most unit tests inside `
 | Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. `.ci/deep` has no `search --changes` | Run `.ci/deep` before a release, with that added |
 
 The move of the hiding twins may also take a fourth run. The other rows of the first table that were read are as they say.
+
+## The reading after the relays got the vote
+
+A model that wrote none of this compared the tests, the judges and `docs/promises.md` with f9cb4fe5, as far as ab73cc5e. It ran nothing, so no edit below is known to pass.
+It did not read the new test files of `sim` and `tests/epochs`, or the console's and the firmware's tests. Of the unit tests in `src/`, it checked only which are gone.
+
+The rules of promises 1 to 3 have their old words, and promise 2 adds that a run with no rover excludes everyone. The assumption's 5% is now of the voters: about 10 relays' disks, where it was 40 rovers'.
+Progress has one new exception, a commit with no members after most relays have lost both files. Every judge still asks for 99%, and `check`, the search and `faults verify` now owe a lone rover its run.
+Only the heartbeat's leak check lost its control, with its phase. Three other controls are coarser.
+
+### Weaker, worst first
+
+| What | Has a row | The edit that restores it |
+|---|---|---|
+| **A known issue was closed with no fix.** `known_issue_a_theft_takes_three_runs_though_…` asked for `first_run == 5`. Its successor, `…_takes_three_runs_in_all`, plays the same history and asserts 6, which is the fourth run | It reads as mended | Put the known issue back in `tests/epochs/stolen.rs`, and take `and_takes_three_runs_in_all` out of the name |
+| **A leak check no longer plays its case.** `a_relay_that_is_paused_as_an_epoch_begins_…` pauses the relay after the decision. Paused before it, the relay plays a run on old keys | Yes | Give the phase to `play`, and keep `PhaseKind::Count` as a `known_issue_` test |
+| **Two judges of `follows` excuse more than the promise.** Once a quorum of relays have lost their disks, one disk that was put back excuses an undone run that a rover outside the members has kept. The promise allows 5%. The search draws that mix only when it is reckless | No | In `check/src/season.rs`, `put_back <= spare` for `put_back == 0`. In `faults/verify.py`, `is_hidden = len(put_back) > spare` |
+| **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ |
+| **`faults merge` moves an epoch's first run to whenever it began,** with no limit. A retired rover may read results until then, and only an epoch that never begins fails | Not as looser | Fail if more than two owed runs lie between the signed `first_run` and the moved one |
+| **Tests that ask only for a commit now pass on a run with no members:** `all_commit` in `lost_runs.rs`, and `a_replacement_that_leaves_no_quorum_…`, which asserted a count | No | In `all_commit`, require that under half of the rovers are excluded. In the other, `["count"].as_u64() > Some(0)` |
+| **`search --changes` checks the tallies before its last change,** where it did so after, so neither that change nor a forced one can lose an input. It no longer asks whether an epoch that rests began early, and a rest that some stations play passes | No | In `changes/mod.rs`, call `check_tallies` after `check_calm_change` too, with the rovers back on, and ask `any(has_committed)` of a rested run. In `world.rs`, replace `fleet.rest() == 1` by a bound that allows for the parent's rest |
+| **Three controls of leaks are coarser,** and none shows that the default's kind of fence can fail over 500 runs. `fixed-calls` and `no-noise` act in every open cell | Yes | Find a thin fence that fails, by its `bears`. In `shapes/placer.rs`, name the one fence in the place of `any` |
+| **A season's `in-force` has no limit after one failed run,** and allows a run for each relay that fails in mid-run. `progress` still owes nothing while two relays are away, which is now more often, and no least share must be owed | In part | In `was_hindered`, drop `has_failed`, and add the failed runs to `lost`. Require a share of owed runs, as `faults day` does |
+| **Members are not owed once the blank and the absent relays together are a quorum,** though the page excuses only "most relays have lost both their files". With a bare quorum there, just over 5% are enough | In part | In `check/src/quorum.rs` and `fence_owes`, give `Debt::Commit` only if `2 * blank > voters` |
+| **The floods of `gaps.rs` give the flooded relays no vote,** which no real fleet can arrange | Yes | Use `fleet(scenario)` for each flood that leaves a quorum |
+| **The coarse model checks no longer strike before the gather** | No | In `model/bounds.rs`, add `Gather` to `is_key` |
+| **The live page's first cluster plays the fence of 11 colours** | No | In `.ci/steps/live-page`, drop `--colours 11 --reach 1500 --bears 0.14` |
+| `a_station_names_the_relay_to_mend_…` compares `rovers_heard` with the same answer's list, where it pinned a number | It says the same | Assert `heard.len() == 4` |
+| `outlives_deaths_in_the_gather` no longer asserts that every rover is served, so its known issue can fail for another cause | No | Assert `served` again, for the piece that has the voters |
+
+Four more changes have no row, and weaken no rule. `free_relays` lets a move take one more epoch, to pass the vote on. A season's crew keeps old hardware until rival changes are settled.
+`plant-bugs` takes any failed seed of `search --changes` for a catch. The audit's parts of a run are three of the contests and the blobs, since the poll is gone.
