@@ -40,6 +40,11 @@ A cell beside a flood needs a raise from nearly every cover that it has left. By
 
 The third adds about 1% to the air. One flood had cost 132 rovers on 11 colours before relays voted. That did not recur afterwards, and was not traced.
 
+## On new floors
+
+Afterwards we played 38 floods in each of three phases, on two straight floors and two winding ones that had no part in the above. None cost a run.
+Before the run or in the vote, none left out more than 2 rovers. **In the gather four still left out over 1%:** 7, 46, 75 and 198 rovers. In the worst no detour was taken. `pace_of_waves` credits the far shore with the launch if it is in the root's reach, and probably another acceptor proposed. The others were not traced.
+
 ## The plain rule
 
 The test's 98.99% was the plain rule's, and hid 97.4% in camps. The default counted 99.9% or more. So the plain rule is laid for more, and a fence that stands keeps its aim.

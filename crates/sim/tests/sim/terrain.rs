@@ -174,6 +174,13 @@ fn nor_does_one_in_the_gather() {
 }
 
 #[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_nor_in_the_gather_of_every_floor() {
+    let scenario = canyon(600, 10_500.0, 1);
+    each_counts(99, &floods_on(scenario, PhaseKind::Gather));
+}
+
+#[test]
 fn nor_does_one_in_the_spread() {
     floods_before(PhaseKind::Spread);
 }
