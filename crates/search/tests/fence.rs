@@ -94,3 +94,25 @@ fn a_fleet_that_is_mostly_parked_has_room_for_its_widest_tallies() {
     (0..130).for_each(|id| world.act(Offer(id, Change::Add(wide(id)))));
     assert!(world.play_calm_run());
 }
+
+/// The search seldom finds this, since any rover that has heard the run shows the relays their loss.
+#[test]
+fn a_run_that_one_rover_has_heard_outlasts_every_relay_while_that_rover_is_off() {
+    for (fall, goes_on) in [(Crash as fn(_) -> _, true), (Wipe, false)] {
+        let mut world = world(0, 1);
+        world.act_all((1..ROVERS).map(Crash));
+        world.act(Offer(0, Change::Add(1 << ROVERS)));
+        assert!(!aborting(&mut world).contains(&0));
+        world.act(Crash(0));
+        for relay in world.relays().to_vec() {
+            world.act_all([fall(relay), Start(relay)]);
+        }
+        world.act_all((1..ROVERS).map(Start));
+        for _ in 0..3 {
+            assert_eq!(!aborting(&mut world).contains(&1), goes_on);
+        }
+        world.heal();
+        assert!((0..3).any(|_| world.play_calm_run()));
+        world.assert_sound();
+    }
+}
