@@ -81,10 +81,12 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere | `counted` still holds the rows to that run, and `progress` judges the failure |
+| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck three times as often, and a root that dies takes its delivery with it |
+| A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | Four known issues in `search/tests/seeds.rs` | Three have other seeds, since a fence's seeds draw other histories. That of the first run after a storm is gone: 250 seeds counted 1,703 of 1,703 | Its sweep of 100 seeds is now held to progress too. The fenced seeds of `the_seeds_that_once_failed_pass` **no longer play the histories that they were kept for** |
 | `finish_orders` in the search | On a fence, an order that has a last run or is being withdrawn gets 32 more idle runs | Relays can commit a run that no rover hears, and its sender then waits out the time for a receipt. Any other order still has five |
-| A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if no date had been published since | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |
+| A season's `told-unknown` | A bare MQTT input counts as sent from when its gateway lost its state, if no date had been published since. `undated` needs only some earlier loss of that rover's log | **Looser.** Its date is that old, and it cannot be told from a repeat. It is a known issue, which `test_a_bare_key_counts_once_…` pins |
 | The five unit tests of the crew's page, its part of the live page's test, and three patterns in `test_gateway.py` | The console has replaced that page. `console/tests.rs` and `console.mjs` play the same troubles, seasons and names | No calm word may show in any trouble, as before. A run with no members now lists every rover as missing, where it kept the last list. The curve's path is no longer asserted, since a table of days has replaced it |
 | `tests_of_sealing`: `without_its_state_a_proposal_opens_only_…`, `a_proposal_that_no_rover_heard_is_passed_over`, `there_is_no_proposal_if_the_rows_alone_are_too_long` | They pinned rules that have gone: every proposal opens, a fence builds on what a quorum names, and none is refused | `it_does_so_through_empty_runs_and_epochs` opens each with no snapshot, and `whatever_rovers_send_…` holds each to one length |
 | `a_run_that_every_voter_has_lost_…` (two) and their known issue, `known_issue_a_rover_whose_votes_…`, `known_issue_rovers_in_three_shifts_…`, `known_issue_on_a_slow_radio_it_does_too` | Each is now a plain test | The first keeps only the hardest case, and loses states at random in the property test. Three shifts are checked over 21 runs, not 9 |

@@ -107,6 +107,8 @@ def is_cut_off(record: Record, via: str, at: float) -> bool:
     """Whether it has had a fault since the last run began, or is on a side with no quorum."""
     last = int(at) - 1
     has_quorum = all(via in record.commits.get(it, ()) for it in (last, last + 1))
+    # Across a break, a rover can hear the relays and be in none of their cells.
+    has_quorum &= id_of(via) in record.members.get(last, ())
     has_failed = not all(it in record.epochs or record.rests_in(it) for it in (last, last + 1))
     is_apart = not has_quorum and (has_failed or record.faults_of("fleet", None, last, at))
     return bool(is_apart or record.faults_of("station", id_of(via), last, at))

@@ -90,6 +90,8 @@ def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
 def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     """The closed list of promise 3. Each of its cases needs a lost log, or other hardware."""
     station, since, until = request["station"], request["at"], answer["at"]
+    if answer.get("error") == "undated":
+        return bool(record.gaps(station, 0, until))
     if answer["way"] == "mqtt":
         # A gateway that has just lost its state has only dates from before that.
         dates = (it for it in record.of_type["date"] if it["t"] < request["t"])
