@@ -52,6 +52,9 @@ The first guesses were the judge, which takes 0.2 s, and the Python clients, whi
 
 Most other failures were the judges' own. They still took a change to begin by the clock, and some rover to hear every commit. [Each change to them](tests-that-changed-in-0.15.0.md) is listed.
 
+Eight bugs were planted in the vote. The search found six within a minute each. It missed two in 300: a relay that saves nothing, and a fence with no disk that needs no rover.
+Any rover that has heard the last commit shows the relays their loss, which hides both. So a scripted history keeps that rover off.
+
 ## The trade
 
 Both kinds of voter played the same scenarios in `simulate`: f9cb4fe5 with voting rovers, and cd81ea93 with voting relays. They are `generate canyon --seed 1` of f9cb4fe5, with 800 rovers and 279 relays on 30 km, and 5% of each down in every run.
