@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use quiet_mesh_client::{Run, StationId, Timestamp};
+use quiet_mesh_client::{AbortReport, Run, StationId, Timestamp};
 use quiet_mesh_core::{Place, Role};
 use quiet_mesh_scenario::Located;
 
 use super::findings::{
-    Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Message, Position, Relay,
-    Rover, SILENT_AFTER_S, Tallies,
+    Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Heard, Message, Position,
+    Relay, Rover, SILENT_AFTER_S, Tallies,
 };
 use super::missing::absence;
 use super::setting::Setting;
@@ -84,13 +84,14 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
             Some(present.find(it.moment.run, unchanged_until(it.moment.run), it.census?))
         }),
         days: summary.days.clone(),
-        attendance: last.map(|it| {
+        attendance: summary.timeline.attendances().pop().map(|it| {
             present.find(
                 it.moment.run,
                 it.moment.run,
                 Attendance { counted, missing },
             )
         }),
+        heard: present.heard(),
         tallies: finds.map(|it| {
             let (run, is_today_exact) = (it.moment.run, it.is_day_exact);
             present.find(run, unchanged_until(run), Tallies { is_today_exact })
@@ -135,22 +136,38 @@ impl Present<'_> {
         }
     }
 
+    /// Those since the last result, newest first.
+    fn aborts(&self) -> impl Iterator<Item = (Run, &AbortReport)> {
+        let timeline = &self.view.summary.timeline;
+        let last = timeline.decided.last().map(|it| it.moment.run);
+        (timeline.undecided.iter().rev())
+            .take_while(move |it| Some(it.0.run) > last)
+            .filter(|it| self.last_run.is_none_or(|last| it.0.run <= last))
+            .filter_map(|it| Some((it.0.run, it.1.as_ref()?)))
+    }
+
+    fn heard(&self) -> Option<Finding<Heard>> {
+        let (run, abort) = self.aborts().find(|it| !it.1.heard.is_empty())?;
+        let rovers = abort.heard.clone();
+        Some(self.find(run, run, Heard { rovers }))
+    }
+
     fn lack_of_results(&self) -> Option<Doubt> {
         let (timeline, last_run) = (&self.view.summary.timeline, self.last_run?);
         let last = timeline.decided.last().map(|it| it.moment);
-        let since = (timeline.undecided.iter())
-            .filter(|it| Some(it.0.run) > last.map(|it| it.run) && it.0.run <= last_run);
-        let text = match since
-            .rev()
-            .find_map(|it| it.1.as_ref().map(|why| (it.0.run, why)))
-        {
-            _ if last.is_some_and(|it| it.run == last_run) => return None,
-            Some((run, why)) => {
-                format!("Run {last_run} has no result here. Run {run} aborted with `{why}`")
+        let mut text = format!("Run {last_run} has no result here");
+        if let Some((run, abort)) = self.aborts().next() {
+            let (reason, needed) = (serde_json::json!(abort.reason), abort.relays_needed);
+            text += &format!(
+                ". Run {run} aborted with `{}`",
+                reason.as_str().unwrap_or_default()
+            );
+            if let Some(heard) = abort.relays_heard.filter(|&it| it < needed) {
+                text += &format!(": {heard} relays entered here, and a run needs {needed}");
             }
-            None => format!("Run {last_run} has no result here"),
-        };
-        Some(Doubt::new("no-result", text, last.and_then(|it| it.at)))
+        }
+        let doubt = Doubt::new("no-result", text, last.and_then(|it| it.at));
+        last.is_none_or(|it| it.run != last_run).then_some(doubt)
     }
 
     fn position(&self, kind: &str, at: Option<Timestamp>, place: Place) -> Position {
@@ -173,7 +190,7 @@ impl Present<'_> {
         let (view, setting) = (self.view, self.setting);
         let (departures, last) = (
             &view.summary.departures,
-            view.summary.timeline.decided.last(),
+            view.summary.timeline.attendances().pop(),
         );
         let mut leavers = BTreeMap::<Run, usize>::new();
         (departures.values()).for_each(|it| *leavers.entry(it.since.run).or_default() += 1);

@@ -36,6 +36,8 @@ pub struct Console {
     pub days: Vec<Day>,
     /// The run that each rover's `absence` is as of.
     pub attendance: Option<Finding<Attendance>>,
+    /// Who was on this part of the fence in the last run that said so, if no result has come since.
+    pub heard: Option<Finding<Heard>>,
     /// The run that each rover's `tally` and `today` are as of.
     pub tallies: Option<Finding<Tallies>>,
     /// Those that have been missing longest come first.
@@ -94,6 +96,12 @@ pub struct Attendance {
     pub missing: usize,
 }
 
+/// This is no result: it says nothing of the other rovers, and counts no input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heard {
+    pub rovers: Vec<StationId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tallies {
     /// Otherwise rows are missing from around midnight, so that `today` may have earlier samples.
@@ -121,6 +129,8 @@ pub struct Absence {
     pub since: Moment,
     /// If that is not known, it may have left before `since`.
     pub last_counted: Option<Moment>,
+    /// Results between `since` and this run are not known here, and may have counted it.
+    pub gap_before: Option<Run>,
     /// What the runs hint at, and the same in words. None of it is sure.
     pub cause: String,
     pub why: String,
@@ -226,6 +236,7 @@ impl Console {
             let flags = [
                 console.census.as_mut().map(|it| &mut it.is_current),
                 console.attendance.as_mut().map(|it| &mut it.is_current),
+                console.heard.as_mut().map(|it| &mut it.is_current),
                 console.tallies.as_mut().map(|it| &mut it.is_current),
                 console.fence.as_mut().map(|it| &mut it.is_current),
             ];

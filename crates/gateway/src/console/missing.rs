@@ -51,6 +51,7 @@ pub(super) fn absence(
     Absence {
         since: departure.since,
         last_counted: departure.last_counted,
+        gap_before: departure.gap_before,
         cause: cause.to_owned(),
         why,
     }

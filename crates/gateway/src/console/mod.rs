@@ -12,8 +12,8 @@ mod tests;
 
 pub(crate) use draw::draw;
 pub use findings::{
-    Absence, Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Message, Order,
-    Position, Relay, Rover, Tallies,
+    Absence, Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Heard, Message,
+    Order, Position, Relay, Rover, Tallies,
 };
 pub(crate) use findings::{NOTE, latest_beside};
 pub use render::lines;

@@ -56,6 +56,7 @@ fn prepare(
 ) -> (Environment<'static>, Value) {
     let rovers = console.rovers.iter().map(|it| (it.station, &it.name));
     let names = rovers.chain(console.relays.iter().map(|it| (it.station, &it.name)));
+    let names = names.chain(console.retired.iter().map(|it| (it.station, &it.name)));
     let top = |samples: fn(&Rover) -> Option<i64>| {
         let mut top = Vec::from_iter(console.rovers.iter().filter(|it| samples(it) > Some(0)));
         top.sort_by_key(|it| (std::cmp::Reverse(samples(it)), it.station));

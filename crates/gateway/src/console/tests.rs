@@ -73,6 +73,12 @@ impl Camp {
         render::page(console, &self.setting, [true; 2], start(0)).unwrap()
     }
 
+    /// The page, and what `rovers` prints.
+    fn both(&self, console: &Console) -> [String; 2] {
+        let lines = render::lines(console, false, str::to_owned, start(0));
+        [self.page(console), lines.unwrap()]
+    }
+
     /// Each day's first run, what was found, and whether that is exact.
     fn days(&self, needs_rows: bool) -> Vec<(u64, Option<i64>, bool)> {
         let timeline = Summary::load(&self.history, &self.setting.zone)
@@ -125,6 +131,63 @@ fn all_is_called_well_only_while_the_last_run_is_known_to_be_the_latest() {
         );
         assert!(!console.census.unwrap().is_current);
     }
+}
+
+#[test]
+fn a_break_shows_who_was_heard_on_this_side_until_the_next_result() {
+    let camp = &mut Camp::new();
+    camp.commit(0, &[], 10);
+    let abort = json!({"reason": "too-few-relays", "rovers_needed": 0, "relays_heard": 10, "relays_needed": 15, "heard": [0, 2]});
+    camp.report(1, json!({"status": "aborted", "abort": abort}));
+    let console = camp.console(1, 0, 0);
+    for text in camp.both(&console) {
+        assert!(text.contains("10 relays entered") && text.contains("fence in run 1"));
+    }
+    assert!(camp.both(&console)[1].contains("The last result is of"));
+    let heard = |it: Console| it.heard.map(|it| (it.found.rovers, it.is_current));
+    assert_eq!(heard(console), Some((vec![0, 2], true)));
+    assert_eq!(heard(camp.console(2, 0, 0)), Some((vec![0, 2], false)));
+    camp.commit(3, &[], 10);
+    assert_eq!(heard(camp.console(3, 0, 0)), None);
+}
+
+#[test]
+fn a_rover_may_have_been_back_in_a_result_that_is_not_known() {
+    let camp = &mut Camp::new();
+    camp.commit(0, &[2], 10);
+    camp.commit(2, &[2, 3], 20);
+    let console = camp.console(2, 0, 0);
+    let told = |it: String| it.matches("results before run 2 are not").count();
+    assert_eq!(camp.both(&console).map(told), [1, 1]);
+    camp.commit(1, &[2], 20);
+    let console = camp.console(2, 0, 0);
+    assert_eq!(camp.both(&console).map(told), [0, 0]);
+}
+
+#[test]
+fn the_first_run_of_a_season_calls_no_rover_missing() {
+    let camp = &mut Camp::new();
+    camp.commit(0, &[2], 10);
+    camp.commit(1, &[0, 1, 2, 3, 4, 5], 0);
+    camp.rows(1, (1, 1), 0);
+    camp.view.rows = from_value(json!({"run": 1, "rows": []})).unwrap();
+    let it = camp.console(1, 1, 0).attendance.unwrap();
+    assert_eq!((it.found.counted, it.found.missing), (5, 1));
+    assert_eq!((it.moment.run, it.is_current), (0, false));
+}
+
+#[test]
+fn an_order_a_day_and_a_change_are_shown_with_what_limits_them() {
+    let order = json!({"key": "k", "sent_at": start(0), "to": 9, "text": "", "fate": "delivered", "detail": "3 did not confirm"});
+    let retired = json!({"station": 9, "role": "retired", "name": "Ada"});
+    let days = [0, 1]
+        .map(|it| json!({"day": "2027-01-10", "season": it, "found": 4, "is_exact": it == 1}));
+    let census = json!({"run": 1, "is_current": false, "count": 1, "sum": 4});
+    let all = json!({"orders": [order], "retired": [retired], "today": "2027-01-10", "days": days, "census": census, "change": {"epoch": 2}, "doubt": {"cause": "silent", "text": ""}});
+    let [page, lines] = Camp::new().both(&from_value(all).unwrap());
+    assert!(page.contains("Ada") && page.contains("<b>~8</b>"));
+    assert!(lines.contains("3 did not confirm") && lines.contains("about 4, in season 0"));
+    assert!(lines.contains("at the last word: to epoch 2"));
 }
 
 #[test]

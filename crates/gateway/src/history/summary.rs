@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use quiet_mesh_client::StationId;
+use quiet_mesh_client::{Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
@@ -37,6 +37,8 @@ pub(crate) struct Departure {
     pub since: Moment,
     /// The result before that, if it is sure to have counted the rover, and none lies between.
     pub last_counted: Option<Moment>,
+    /// The last run since then that follows results which are not known here.
+    pub gap_before: Option<Run>,
     /// The relays that went unheard in the same run, and still are.
     pub relays: Vec<StationId>,
 }
@@ -64,14 +66,14 @@ impl Summary {
         });
         Ok(Summary {
             days: days.collect(),
-            departures: departures(&timeline.decided),
+            departures: departures(&timeline.attendances()),
             finds: finds(history, &timeline)?,
             timeline,
         })
     }
 }
 
-fn departures(runs: &[Decided]) -> BTreeMap<StationId, Departure> {
+fn departures(runs: &[&Decided]) -> BTreeMap<StationId, Departure> {
     let Some(last) = runs.last() else {
         return BTreeMap::new();
     };
@@ -79,12 +81,13 @@ fn departures(runs: &[Decided]) -> BTreeMap<StationId, Departure> {
         it.census
             .map(|census| census.count + it.excluded.len() as u64)
     };
+    let gap = runs.iter().rfind(|it| !it.is_linked);
     let departure = |&station: &StationId| {
         let before = runs.iter().rposition(|it| !it.excludes(station));
-        let since = &runs[before.map_or(0, |it| it + 1)];
+        let since = runs[before.map_or(0, |it| it + 1)];
         // A run does not exclude a rover that has yet to be added.
-        let before = (before.map(|it| &runs[it]))
-            .filter(|it| since.is_linked && rovers(it) >= rovers(since));
+        let before =
+            (before.map(|it| runs[it])).filter(|it| since.is_linked && rovers(it) >= rovers(since));
         let went_too = |relay: &StationId| {
             last.relays_down.contains(relay)
                 && before.is_some_and(|it| !it.relays_down.contains(relay))
@@ -92,6 +95,7 @@ fn departures(runs: &[Decided]) -> BTreeMap<StationId, Departure> {
         let departure = Departure {
             since: since.moment,
             last_counted: before.map(|it| it.moment),
+            gap_before: (gap.map(|it| it.moment.run)).filter(|&it| it > since.moment.run),
             relays: since.relays_down.iter().copied().filter(went_too).collect(),
         };
         (station, departure)

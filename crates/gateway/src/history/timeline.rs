@@ -3,7 +3,7 @@
 use anyhow::Result;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use quiet_mesh_client::{CarriedOrder, Run, RunReport, StationId, Timestamp};
+use quiet_mesh_client::{AbortReport, CarriedOrder, Run, RunReport, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
@@ -121,18 +121,14 @@ impl Span<'_> {
 pub struct Timeline {
     pub(crate) decided: Vec<Decided>,
     /// The runs with no result here, and why each aborted if the station said.
-    pub(crate) undecided: Vec<(Moment, Option<String>)>,
+    pub(crate) undecided: Vec<(Moment, Option<AbortReport>)>,
 }
 
 impl Timeline {
     /// Days are those of a `zone`.
     pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
         let mut timeline = Timeline::default();
-        let reason = |it: &RunReport| {
-            let reason = serde_json::json!(it.abort.as_ref()?.reason);
-            reason.as_str().map(str::to_owned)
-        };
-        for run in history.reports(|it| Decided::of(&it).ok_or((moment(&it), reason(&it))))? {
+        for run in history.reports(|it| Decided::of(&it).ok_or((moment(&it), it.abort)))? {
             match run {
                 Ok(decided) => timeline.decided.push(decided),
                 Err(undecided) => timeline.undecided.push(undecided),
@@ -154,6 +150,13 @@ impl Timeline {
             (before, is_linked) = (Some(run), it.has_members() || it.is_linked);
         }
         Ok(timeline)
+    }
+
+    /// The results that say who is missing. A season's first leaves out every rover, whoever is on.
+    pub(crate) fn attendances(&self) -> Vec<&Decided> {
+        let mut season = Some(0);
+        let mut goes_on = |it: &Decided| std::mem::replace(&mut season, it.season) == it.season;
+        Vec::from_iter((self.decided.iter()).filter(|it| goes_on(it) || it.has_members()))
     }
 
     pub(crate) fn moment(&self, run: Run) -> Moment {
