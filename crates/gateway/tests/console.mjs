@@ -42,6 +42,12 @@ assert.equal(await desk.locator(".mark.low.named").count(), 1);
 assert.ok((await desk.locator(".mark.down").count()) > 0 && (await desk.locator(".floor path").count()) > 0);
 assert.equal(await desk.locator("#finders table").last().locator("a").count(), 10);
 
+// A window can be too narrow for any map, as it is for a moment in a screenshot.
+await desk.setViewportSize({ width: 1, height: 900 });
+await desk.evaluate(() => window.onresize());
+assert.deepEqual(problems, []);
+await desk.setViewportSize({ width: 1400, height: 900 });
+
 // A draft outlasts the page's updates, and an order and a message stay text.
 const text = "<img src=x> Return & {{ 6 * 7 }}";
 await phone.getByLabel("To", { exact: true }).selectOption("2");

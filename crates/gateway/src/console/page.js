@@ -54,7 +54,8 @@ function whole() {
 }
 
 function look() {
-  if (byId("chart").hidden) return;
+  // A map that is hidden or squeezed flat has no scale.
+  if (!map.clientWidth || !map.clientHeight) return;
   const { x, y, px } = view ?? whole();
   const [width, height] = [map.clientWidth * px, map.clientHeight * px];
   const [left, top] = [x - width / 2, y - height / 2];
