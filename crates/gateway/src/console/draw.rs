@@ -143,7 +143,7 @@ impl Present<'_> {
         (timeline.undecided.iter().rev())
             .take_while(move |it| Some(it.0.run) > last)
             .filter(|it| self.last_run.is_none_or(|last| it.0.run <= last))
-            .filter_map(|it| Some((it.0.run, it.1.as_ref()?)))
+            .filter_map(|it| Some((it.0.run, it.1.as_deref()?)))
     }
 
     fn heard(&self) -> Option<Finding<Heard>> {

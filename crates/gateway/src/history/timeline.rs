@@ -121,14 +121,16 @@ impl Span<'_> {
 pub struct Timeline {
     pub(crate) decided: Vec<Decided>,
     /// The runs with no result here, and why each aborted if the station said.
-    pub(crate) undecided: Vec<(Moment, Option<AbortReport>)>,
+    pub(crate) undecided: Vec<(Moment, Option<Box<AbortReport>>)>,
 }
 
 impl Timeline {
     /// Days are those of a `zone`.
     pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
         let mut timeline = Timeline::default();
-        for run in history.reports(|it| Decided::of(&it).ok_or((moment(&it), it.abort)))? {
+        for run in
+            history.reports(|it| Decided::of(&it).ok_or((moment(&it), it.abort.map(Box::new))))?
+        {
             match run {
                 Ok(decided) => timeline.decided.push(decided),
                 Err(undecided) => timeline.undecided.push(undecided),
