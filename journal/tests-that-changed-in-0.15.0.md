@@ -170,6 +170,7 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 |---|---|---|
 | **A known issue was closed with no fix.** `known_issue_a_theft_takes_three_runs_though_…` asked for `first_run == 5`. Its successor, `…_takes_three_runs_in_all`, plays the same history and asserts 6, which is the fourth run | It reads as mended | Put the known issue back in `tests/epochs/stolen.rs`, and take `and_takes_three_runs_in_all` out of the name |
 | **A leak check no longer plays its case.** `a_relay_that_is_paused_as_an_epoch_begins_…` pauses the relay after the decision. Paused before it, the relay plays a run on old keys | Yes | Give the phase to `play`, and keep `PhaseKind::Count` as a `known_issue_` test |
+| **A test that failed three tries of ten got one more run,** for a cause that is not traced: `a_theft_takes_force_once_the_only_station_…`, in a later commit | A known issue has one | Remove `is_late`, and play the relay's case as a test of its own until it is traced |
 | **Two judges of `follows` excuse more than the promise.** Once a quorum of relays have lost their disks, one disk that was put back excuses an undone run that a rover outside the members has kept. The promise allows 5%. The search draws that mix only when it is reckless | No | In `check/src/season.rs`, `put_back <= spare` for `put_back == 0`. In `faults/verify.py`, `is_hidden = len(put_back) > spare` |
 | **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ |
 | **`faults merge` moves an epoch's first run to whenever it began,** with no limit. A retired rover may read results until then, and only an epoch that never begins fails | Not as looser | Fail if more than two owed runs lie between the signed `first_run` and the moved one |
