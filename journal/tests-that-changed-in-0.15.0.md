@@ -80,8 +80,6 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
-| A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere | `counted` still holds the rows to that run, and `progress` judges the failure |
-| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck three times as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | Four known issues in `search/tests/seeds.rs` | Three have other seeds, since a fence's seeds draw other histories. That of the first run after a storm is gone: 250 seeds counted 1,703 of 1,703 | Its sweep of 100 seeds is now held to progress too. The fenced seeds of `the_seeds_that_once_failed_pass` **no longer play the histories that they were kept for** |
@@ -170,7 +168,7 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 |---|---|---|
 | **A known issue was closed with no fix.** `known_issue_a_theft_takes_three_runs_though_…` asked for `first_run == 5`. Its successor, `…_takes_three_runs_in_all`, plays the same history and asserts 6, which is the fourth run | It reads as mended | Put the known issue back in `tests/epochs/stolen.rs`, and take `and_takes_three_runs_in_all` out of the name |
 | **A leak check no longer plays its case.** `a_relay_that_is_paused_as_an_epoch_begins_…` pauses the relay after the decision. Paused before it, the relay plays a run on old keys | Yes | Give the phase to `play`, and keep `PhaseKind::Count` as a `known_issue_` test |
-| **A test that failed three tries of ten got one more run,** for a cause that is not traced: `a_theft_takes_force_once_the_only_station_…`, in a later commit | A known issue has one | Remove `is_late`, and play the relay's case as a test of its own until it is traced |
+| **A test that failed three tries of ten got one more run,** for a cause that is not traced: `a_theft_takes_force_once_the_only_station_…`, in a later commit | Yes | Remove `is_late`, and play the relay's case as a test of its own until it is traced |
 | **Two judges of `follows` excuse more than the promise.** Once a quorum of relays have lost their disks, one disk that was put back excuses an undone run that a rover outside the members has kept. The promise allows 5%. The search draws that mix only when it is reckless | No | In `check/src/season.rs`, `put_back <= spare` for `put_back == 0`. In `faults/verify.py`, `is_hidden = len(put_back) > spare` |
 | **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ |
 | **`faults merge` moves an epoch's first run to whenever it began,** with no limit. A retired rover may read results until then, and only an epoch that never begins fails | Not as looser | Fail if more than two owed runs lie between the signed `first_run` and the moved one |
