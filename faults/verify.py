@@ -254,7 +254,7 @@ def judge_following(
             # Relays that know of their loss wait for one that has kept its disk.
             is_gone = len(put_back) > spare or len(lost) >= quorum_of(len(voters))
             # A rollback may go unnoticed, and then only the run's members are sure to be asked.
-            is_hidden = len(put_back) > (0 if fence else spare)
+            is_hidden = len(put_back) > spare
             asked = rovers.keys() - (decision.excluded if is_hidden else set())
             keepers = {it for it in asked if rovers[it].outcomes.get(undone) == "committed"}
             is_excused = (is_gone if fence else len(lost) > spare) and all(map(losses.get, keepers))

@@ -164,6 +164,8 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 
 ### Weaker, worst first
 
+Since this reading, the theft's known issue, both judges of `follows` and `all_commit` have had the edits below, and the page on progress names the missed change. The rest stand.
+
 | What | Has a row | The edit that restores it |
 |---|---|---|
 | **A known issue was closed with no fix.** `known_issue_a_theft_takes_three_runs_though_…` asked for `first_run == 5`. Its successor, `…_takes_three_runs_in_all`, plays the same history and asserts 6, which is the fourth run | It reads as mended | Put the known issue back in `tests/epochs/stolen.rs`, and take `and_takes_three_runs_in_all` out of the name |

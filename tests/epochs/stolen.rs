@@ -41,7 +41,7 @@ impl Fleet {
 }
 
 #[test]
-fn a_theft_waits_for_a_change_that_the_next_run_commits_and_takes_three_runs_in_all() {
+fn a_theft_waits_for_a_change_that_the_next_run_commits() {
     let mut fleet = in_the_field();
     let replacement = fleet.change("replace fleet 5");
     fleet.play_through(2);
@@ -56,6 +56,16 @@ fn a_theft_waits_for_a_change_that_the_next_run_commits_and_takes_three_runs_in_
     fleet.play(5..=7);
     assert_eq!(fleet.roster("fleet/epoch-2").first_run, 6);
     assert_eq!(fleet.result(5, 7)["sum"], 255 - 8);
+}
+
+#[test]
+#[should_panic(expected = "the theft is slow")]
+fn known_issue_a_theft_takes_three_runs_though_another_change_came_a_run_before() {
+    let fleet = in_the_field();
+    fleet.change("replace fleet 5");
+    fleet.play_through(2);
+    let (theft, _) = fleet.change_while_playing(3, "stolen fleet 3");
+    assert!(theft["first_run"] == 5, "the theft is slow");
 }
 
 #[test]

@@ -181,7 +181,7 @@ fn follows_fault(facts: &Facts, run: Run, follows: Option<Run>) -> Option<String
         Some(_) => {
             let put_back = lost(|it| !it.is_wipe && !it.kept_log);
             let has_keeper = lost(|it| !it.kept_log) < quorum_of(voters);
-            (put_back <= spare && has_keeper, put_back == 0)
+            (put_back <= spare && has_keeper, put_back <= spare)
         }
     };
     if is_held {

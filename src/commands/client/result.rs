@@ -176,7 +176,7 @@ fn describe(report: &RunReport) -> String {
         }
         (_, Some(_)) if report.result.as_ref().is_some_and(is_empty_census) => {
             format!(
-                "run {run} committed with no members, so it is no census: every store had been lost, or a season began"
+                "run {run} committed with no members, so it is no census: no rover had entered, every store had been lost, or a season began"
             )
         }
         (_, Some(excluded)) => {

@@ -29,7 +29,9 @@ fn east_m(scenario: &Scenario, id: StationId) -> f64 {
 
 fn all_commit(sim: &mut Sim, scenario: &Scenario) -> bool {
     let run = sim.play_run(&mut ());
-    (scenario.rovers().into_iter()).all(|id| decision(sim, id, run).is_some())
+    let rovers = scenario.rovers();
+    let counts_most = |it: quiet_mesh_core::Decision| 2 * it.excluded.len() < rovers.len();
+    (rovers.iter()).all(|&id| decision(sim, id, run).is_some_and(counts_most))
 }
 
 fn outlives_deaths_in_the_gather(mut sim: Sim, scenario: &Scenario, struck: &[StationId]) {
