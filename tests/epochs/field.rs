@@ -488,7 +488,9 @@ fn a_lone_rover_opens_the_rows_of_a_night_with_two_thefts_and_a_new_field() {
     }
     fleet.switch_on(0);
     // It gets the keys from the beacon at the end of its first run.
-    fleet.play(run..=run + 1);
+    fleet.play_through(run);
+    fleet.await_epoch(0, 3);
+    fleet.play_through(run + 1);
     let result = fleet.result(0, run + 1);
     assert_eq!([&result["sum"], &result["season_sum"]], [1, 255]);
 }
