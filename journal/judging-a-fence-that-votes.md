@@ -55,6 +55,11 @@ Most other failures were the judges' own. They still took a change to begin by t
 Eight bugs were planted in the vote. The search found six within a minute each. It missed two in 300: a relay that saves nothing, and a fence with no disk that needs no rover.
 Any rover that has heard the last commit shows the relays their loss, which hides both. So a scripted history keeps that rover off.
 
+## The day
+
+On cd81ea93 the whole day passed at its one play: 101,418 acknowledged inputs, 62,703 of 62,706 owed commits, and each change in force within three runs. The 26 inputs that were lost went with both copies of a log.
+The day of 40 rovers passed on the fence of 11 colours, and on the thin one lost the run after the heal. **Neither shift was counted in its first run,** since each had been off for a change, and the judge excuses that.
+
 ## The trade
 
 Both kinds of voter played the same scenarios in `simulate`: f9cb4fe5 with voting rovers, and cd81ea93 with voting relays. They are `generate canyon --seed 1` of f9cb4fe5, with 800 rovers and 279 relays on 30 km, and 5% of each down in every run.

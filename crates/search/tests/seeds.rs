@@ -178,7 +178,7 @@ fn ailing_relays_keep_no_rover_out_for_long() {
 #[test]
 #[should_panic(expected = "members after a third start")]
 fn known_issue_rovers_are_members_after_storms_of_restarts() {
-    let sweep = Sweep::of::<MemoryStore>(trial("--cells --own-entries --orders"), 43..44, || ());
+    let sweep = Sweep::of::<MemoryStore>(trial("--cells --own-entries --orders"), 40..100, || ());
     assert!(sweep.passed(), "{sweep}");
 }
 
