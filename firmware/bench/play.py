@@ -242,7 +242,7 @@ def no_time(survey: Survey) -> None:
     told = board.tell("wait 2000000")
     require("error" in told, f"with no time, run {run} is told as {told}")
     board.tell("fix found")
-    board.tell("wait 2000000")
+    board.tell(f"wait {START_US}")
 
 
 def wrong_time(survey: Survey) -> None:
