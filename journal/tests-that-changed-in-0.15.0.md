@@ -4,6 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| `a_fleet_of_0_14_0_whose_run_took_several_periods_…` | Its fleet, from the real 0.14.0, has orders and a period of 36 s | Its control failed: a third block of raises made a fresh choice 27 s too. A fresh choice for this fleet is 33 s |
 | The firmware's mishap `no_time` | Once the fix is back it waits 4 s, as after any start, where it waited 2 | The board needs a quiet second, a pulse and a line, so 2 s passed only at some places in a second, and the shorter run ended at another. What it asserts with no time, and of the results afterwards, is the same |
 | `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |
 | `a_relay_that_was_moved_is_named`, and its known issue | They move the first two listeners from the twelfth relay on. The thirteenth of the new fence is a guard | They moved two listeners before, by the same metres. [Guards miss such moves on either fence](floods-on-the-thinner-fence.md#moves) |

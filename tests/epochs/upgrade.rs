@@ -152,11 +152,11 @@ fn a_fleet_of_0_14_0_goes_on_with_nothing_lost_and_its_oldest_copy_reports_a_the
     assert_eq!(fleet.result(0, run)["max:ore_tally"]["value"], 70);
 }
 
-/// After run 6, on `sx1262-sf5` with `period_s = 1`, so that it played every 27 s. Rover 3 was stolen from run 3.
+/// After run 6, on `sx1262-sf5` with orders and `period_s = 1`, so that it played every 36 s. Rover 3 was stolen from run 3.
 #[test]
 fn a_fleet_of_0_14_0_whose_run_took_several_periods_keeps_its_numbers() {
     let mut fleet = Fleet::unpacked("slow-fleet-of-0.14.0");
-    assert_ne!(fleet.scenario().class.period_ns(), 27_000_000_000);
+    assert_ne!(fleet.scenario().class.period_ns(), 36_000_000_000);
     fleet.start_channel("virtual");
     let all = (0..fleet.scenario().stations.len()).filter(|&id| id != 3);
     all.clone().for_each(|id| fleet.switch_on(id));
@@ -168,12 +168,12 @@ fn a_fleet_of_0_14_0_whose_run_took_several_periods_keeps_its_numbers() {
         let start = epoch.start();
         assert_eq!(
             (epoch.period_s(), start.ns_of(1_000)),
-            (27, 27_000_000_000_000)
+            (36, 36_000_000_000_000)
         );
     }
     let folder = Folder::of(&fleet.dir().join("fleet"), 0);
     let (_, played) = outfit_of(&folder, &Default::default()).unwrap();
-    assert_eq!(played.timing.period_ns, 27_000_000_000);
+    assert_eq!(played.timing.period_ns, 36_000_000_000);
 }
 
 /// After run 9. Epoch 1 has retired rover 7, and every station holds epoch 2, which retires rover 6 from run 16.
