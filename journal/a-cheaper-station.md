@@ -64,3 +64,17 @@ Over the socket it takes 1.5 ms, with the station's two syncs. The command adds 
 
 Two threads would need the saves and the erasing of keys on threads that come and go. All rovers save at the same moment, so the peak would stay, and a real station would gain a way to fail. It was not built.
 The virtual clock still waits for each station's saves, so that a run equals the simulator's.
+
+## Its code, after the console and the vote
+
+The program grew from 31 to 35 MB of code, and a station passed its 15.5 MiB. Its memory is mostly code, since the kernel maps the pages round each one that is used.
+These are the peaks of one of four stations after three runs, once each. The test of 1,000 runs read 16,488 KiB for the first row, and 15,352 for the last.
+
+| Build | KiB | Price |
+|---|---|---|
+| As it was | 17,108 | |
+| One codegen unit for the program, the client and the radio, with `clap` and the converter built for size | 16,344 | A slower build |
+| The program's own crate for size too | 15,780 | Its level governs the whole link, and a simulated run took 10 to 35% more CPU. Dropped |
+| The station's crate for size instead | Not read | `demo` took 30 to 33 s of user time against 27 to 29, on a busy machine and with other changes between |
+
+Ordering the functions at the link would probably save far more, and cost nothing. It was not tried.

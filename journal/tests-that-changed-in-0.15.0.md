@@ -4,6 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
 | `a_fleet_of_0_14_0_whose_run_took_several_periods_…` | Its fleet, from the real 0.14.0, has orders and a period of 36 s | Its control failed: a third block of raises made a fresh choice 27 s too. A fresh choice for this fleet is 33 s |
 | The firmware's mishap `no_time` | Once the fix is back it waits 4 s, as after any start, where it waited 2 | The board needs a quiet second, a pulse and a line, so 2 s passed only at some places in a second, and the shorter run ended at another. What it asserts with no time, and of the results afterwards, is the same |
 | `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |

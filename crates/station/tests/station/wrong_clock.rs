@@ -215,7 +215,7 @@ fn a_new_epoch_cures_a_clock_that_stayed_wrong() {
 
 #[test]
 fn a_first_reading_that_is_a_few_runs_ahead_erases_no_key() {
-    for ahead in [3, 6] {
+    for ahead in 3..=6 {
         let mut site = counted_site();
         mislead(&site, ahead + 1, ahead + 1);
         assert_eq!(holds_keys_of(&site.folder(3), 1), [true; 2]);
