@@ -87,3 +87,34 @@ The same seed, on another machine of that kind: **11.8 s and 86 s of CPU, agains
 | `result`, while runs race | 0.29 | 0.80 |
 
 A save that a hold's block begins counts as that hold's, which is why stations wait for the disk there.
+
+## With relays that vote, on the thinner fence
+
+The same seed at d83ee927, with 994 stations, on a third machine of that kind: **9.2 s and 60 s of CPU, against a limit of 0.17 s and 5.3 s.** That is 3.2 s to simulate it, 213,390 round trips of 6.5 µs, and 0.7 ms a start.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was | Air, ms | Its floor |
+|---|---|---|---|---|---|---|---|---|---|
+| Laying the fence, provisioning | 1.54 |  |  |  | 0.0, 0.0, 0.0, 1.4 |  |  |  |  |
+| Starting | 1.72 | 1.48 | 1.53 | 1.56 | 6.0, 0.1, 2.9, 0.6 | 7%, 85%, 7% | a new process 100% |  |  |
+| Saves | 0.60 | 0.53 | 0.56 | 0.57 | 2.1, 0.4, 4.4, 0.5 | 7%, 82%, 10% | a rover slow to answer 100% |  |  |
+| Holds for faults | 1.91 | 0.90 | 1.20 | 1.79 | 7.0, 1.0, 1.6, 1.2 | 24%, 27%, 49% | a new process 83% |  |  |
+| Roll calls, orders | 0.49 | 0.39 | 0.47 | 0.49 | 2.6, 0.7, 0.0, 1.4 | 1%, 0%, 99% | a relay slow to answer 74%; a relay waiting for others 24% | 104 | 36 |
+| Contests, echoes | 0.66 | 0.47 | 0.62 | 0.66 | 4.5, 1.7, 0.1, 2.3 | 5%, 0%, 95% | a rover slow to answer 58%; a relay waiting for others 23% | 639 | 43 |
+| Gather | 0.62 | 0.58 | 0.60 | 0.62 | 3.3, 0.8, 0.1, 1.1 | 1%, 0%, 99% | a relay waiting for others 78%; a relay slow to answer 22% | 298 | 206 |
+| Voters' entries | 0.07 | 0.07 | 0.07 | 0.07 | 2.3, 1.1, 0.1, 1.1 | 1%, 0%, 99% | a relay slow to answer 100% | 21 | 18 |
+| Spread | 0.40 | 0.35 | 0.36 | 0.39 | 2.8, 1.2, 0.1, 1.9 | 1%, 0%, 99% | a relay waiting for others 88%; a relay slow to answer 12% | 212 | 212 |
+| Vote, beacon | 0.28 | 0.23 | 0.26 | 0.28 | 2.0, 0.9, 0.1, 1.4 | 0%, 0%, 100% | a relay slow to answer 77%; a relay waiting for others 23% | 100 | 85 |
+| Deadline, questions, inputs | 0.43 | 0.03 | 0.06 | 0.08 | 10.2, 2.2, 0.8, 1.0 | 58%, 1%, 42% | a rover slow to answer 100% |  |  |
+| Last deadline, stopping, `check` | 0.45 |  |  |  | 6.2, 0.4, 0.1, 1.8 | 19%, 0%, 80% |  |  |  |
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 1.05 | 1.76 |
+| `result`, between runs | 0.19 | 0.59 |
+| `submit`, while runs race | 1.06 | 4.60 |
+| `result`, while runs race | 0.18 | 0.49 |
+
+The tables are from three machines, so they measure no gain. Plain `demo` took turns with c9ba2492 on this one, three times each: 6.3 to 6.7 s against 10.9 to 11.6, and 43 to 47 s of CPU against 80 to 85.
+It now has 88 fewer relays, and keeps its folders in memory.
+
+**The contests are nearly half of the air, and the busiest radio needs a fifteenth of their slots.** That is where the field's time goes. The stand-in's goes to starting processes on one disk.
