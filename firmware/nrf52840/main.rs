@@ -107,10 +107,6 @@ fn UARTE0() {
 /// A restart is as safe as a loss of power.
 #[panic_handler]
 fn restart(panic: &core::panic::PanicInfo) -> ! {
-    serial::say_last_words(format_args!(
-        "panic: {}, at {:?}",
-        panic.message(),
-        panic.location()
-    ));
+    serial::say_last_words(format_args!("panic: {}", panic.message()));
     SCB::sys_reset()
 }
