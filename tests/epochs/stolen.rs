@@ -146,6 +146,35 @@ fn commands_that_overlap_keep_each_other_s_changes() {
 }
 
 #[test]
+fn a_theft_is_signed_again_if_a_run_spreads_its_rival_before_it_is_handed_over() {
+    for other in ["stolen fleet 5", "retire fleet 5"] {
+        let fleet = in_the_field();
+        fleet.change(other);
+        // The command has chosen to go ahead by the time that it waits for this folder.
+        let out = fleet.dir().canonicalize().unwrap().join("fleet/epoch-2");
+        fs::create_dir(&out).unwrap();
+        let folder = fs::File::open(&out).unwrap();
+        folder.lock().unwrap();
+        let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+        wait_until(|| {
+            let open = fs::read_dir(format!("/proc/{}/fd", theft.0.id())).unwrap();
+            (open.flatten()).any(|it| it.path().read_link().is_ok_and(|it| it == out))
+        });
+        let signal = |it| kill_process(Pid::from_child(&theft.0), it).unwrap();
+        signal(Signal::STOP);
+        fleet.play_through(2);
+        folder.unlock().unwrap();
+        signal(Signal::CONT);
+        wait_until(|| fleet.dir.read("log").contains("is due with"));
+        fleet.play_until(3..12, |run| {
+            fleet.await_sight_by(&mut theft);
+            fleet.result(0, run)["sum"] == 255 - 8 - 32
+        });
+        assert!(theft.0.wait().unwrap().success());
+    }
+}
+
+#[test]
 fn a_change_that_another_station_was_given_is_not_undone_by_the_next() {
     let fleet = in_the_field();
     fleet.run("fleet stolen fleet 3 --via fleet/station-7");

@@ -70,14 +70,14 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
                 place.leave();
                 outcome.report(&change, &via)?;
                 // A theft that has gone ahead of a change which others hold can still lose, and must then be signed
-                // again. A stand-in's clock may be waiting for this command.
-                let has_rival =
-                    (via.pending.as_ref()).is_some_and(|it| it.serial() != outcome.roster.serial());
-                let may_lose = has_rival
-                    && !via.holds_it_alone
-                    && outcome.roster.is_theft
-                    && outcome.stage == Stage::UnderWay;
-                let waits = target.wait || may_lose && !via.status.virtual_clock;
+                // again. A stand-in's clock may be waiting for this command, but not if a run has started meanwhile.
+                // That may have spread the rival, and used up the theft's lead.
+                let has_rival = outcome.roster.is_theft
+                    && outcome.stage == Stage::UnderWay
+                    && (via.pending.as_ref())
+                        .is_some_and(|it| it.serial() != outcome.roster.serial());
+                let may_lose = !via.holds_it_alone && !via.status.virtual_clock;
+                let waits = target.wait || has_rival && (may_lose || via.has_run_started());
                 if !waits || await_commit(&via, &outcome.roster)? {
                     if waits || outcome.stage == Stage::InForce && !target.dry_run {
                         outcome

@@ -99,6 +99,12 @@ impl<'a> Via<'a> {
         (self.folder.client().status()).is_ok_and(|it| it.epoch != self.status.epoch)
     }
 
+    /// Whether a run may have started there since it was read.
+    pub fn has_run_started(&self) -> bool {
+        let then = self.status.clock.map(|it| it.run.map_or(0, |run| run + 1));
+        then.is_none() || next_run_of(&self.folder) != then
+    }
+
     /// The last run that the rover committed and that had members, with the rovers that it left out. A season's
     /// first run has none, which says nothing of who is on the air.
     pub fn last_census(&self) -> Option<(Run, Vec<StationId>)> {
