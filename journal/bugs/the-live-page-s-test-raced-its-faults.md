@@ -8,6 +8,6 @@
 
 **Test.** `.ci/steps/live-page` has every assertion that it had, and `check` also judges the new cluster. The strike and its end were simulated at 25 moments of a run, and `check` passed at each. The test no longer sees a whole flood end, or one row of an open page go from `no answer` to a result.
 
-**Left.** A run's row is shown for 12 runs, or 36 s, and the browser must see it in that time.
+**Later.** A run's row was still shown for only 12 runs, or 36 s. The page now keeps 144, which outlast the limit that ends a test that hangs.
 
 **Cost.** Two more clusters start.

@@ -133,11 +133,11 @@ class Camp:
         self.subscribers.append(Subscriber(login, port))
         return self.subscribers[-1]
 
-    def play(self, runs: int = 1) -> Any:
+    def play(self, runs: int = 1, station: int = 1) -> Any:
         """Returns the last one's result."""
         self.last_run += runs
         self.run(f"steer air hold {self.last_run} --wait")
-        return json.loads(self.report(self.last_run, station=1)).get("result")
+        return json.loads(self.report(self.last_run, station)).get("result")
 
     def report(self, run: int, station: int = 0) -> str:
         return self.run(f"result fleet/station-{station} --run {run} --wait --json", code=None)

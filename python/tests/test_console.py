@@ -75,6 +75,11 @@ def test_an_order_outlasts_the_gateway_and_the_rover_s_disk(camp: Camp) -> None:
     assert camp.run("inbox fleet/station-1").count("Return") == 1
     until(lambda: "_open_requests 0" in camp.get(f"{url}metrics"))
     until(lambda: '"Return" to 1 "Bo"' in camp.run(f"rovers {ROVER}"))
+    camp.kill("1")
+    assert "queued" in post(camp, url, key="stolen")
+    until(lambda: camp.play(station=0) and "Carried" in camp.get(url))
+    camp.run(f"fleet stolen fleet 1 --via {ROVER}")
+    until(lambda: camp.play(station=0) and "Withdrawn" in camp.get(url))
 
 
 def test_the_history_outlasts_kills_seasons_and_its_disk(camp: Camp) -> None:

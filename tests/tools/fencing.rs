@@ -252,9 +252,20 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
 
 #[test]
 fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
-    let folder = &Scratch::planned("--radio lr2021");
+    let folder = &Scratch::planned("--radio lr2021 --idle-watts 0.5 --days 45 --battery-wh 160");
     let plan = folder.parse("planned/plan.json");
     let relays = &plan["fence"]["relays"];
+    let (first, batteries) = (&plan["energy"][0], &plan["batteries"]["stations"]);
+    let battery = &batteries[number(&first["id"]) as usize];
+    let used_wh = 540.0 + number(&first["season_watt_hours"]) / 2.0;
+    assert!((number(&battery["needed_wh"]) - used_wh / 0.8).abs() < 0.002);
+    assert_eq!(batteries[0]["lasts_days"], 10.6);
+    let lines = |name| folder.read(name).lines().count();
+    assert_eq!(
+        lines("planned/batteries.csv"),
+        lines("planned/stations.csv")
+    );
+    folder.refuses("plan mesh --days 30", "--idle-watts");
     let parts = folder.read("planned/parts.csv");
     assert!(parts.contains(&format!("{relays},mast of 4.3 m")) && parts.contains("amplifier"));
     let energy = folder.read("planned/energy.csv");

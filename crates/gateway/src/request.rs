@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use quiet_mesh_client::{
-    Client, Delivery, Error, Fate, KeyPage, NewOrder, OrderId, OrderStatus, Problem, Run, Status,
-    Submission, Timestamp, Total,
+    Client, Delivery, Error, Fate, KeyPage, NewOrder, OrderId, OrderStatus, Problem, Run,
+    StationId, Status, Submission, Timestamp, Total,
 };
 use quiet_mesh_core::{Input, Receipt, Refusal, Resend, Stamp, TotalFate};
 use serde::{Deserialize, Serialize};
@@ -627,6 +627,14 @@ impl Request {
     fn may_have_been_sent(&self) -> bool {
         self.given().is_some()
             || (self.delivery.as_ref()).is_some_and(|it| it.submission().unanswered.is_some())
+    }
+
+    /// An order's addressee and id, while the station offers it.
+    pub fn offered(&self) -> Option<(StationId, OrderId)> {
+        match &self.body {
+            Body::Order(order) if !self.is_withdrawn => order.to.zip(self.order.0),
+            _ => None,
+        }
     }
 
     /// An order's `given`.

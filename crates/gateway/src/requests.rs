@@ -322,6 +322,13 @@ impl Requests {
                 Kind::Input | Kind::Total => &gateway.station,
                 Kind::Order => &gateway.for_orders,
             };
+            // No run would ever end an order to a rover that has left the fleet. If this fails, so does what follows.
+            if let Some((_, id)) = request
+                .offered()
+                .filter(|it| gateway.view().is_retired(it.0))
+            {
+                _ = station.withdraw(id);
+            }
             let last_given = (was_unsent && kind == Kind::Order).then(|| {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1).chain(&changed);

@@ -216,6 +216,10 @@ impl View {
         to_mend.chain(to_charge).collect()
     }
 
+    pub fn is_retired(&self, station: StationId) -> bool {
+        (self.roster.get(usize::from(station))).is_some_and(|it| it.role == Role::Retired)
+    }
+
     pub fn name(&self, station: StationId) -> Option<String> {
         self.roster.get(usize::from(station))?.name.clone()
     }

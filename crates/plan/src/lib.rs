@@ -3,6 +3,7 @@
 //! Nothing here models the protocol. Run lengths come from the core's timing, and radio duty and
 //! commits from playing it.
 
+mod batteries;
 mod commits;
 mod cost;
 mod covering;
@@ -19,6 +20,7 @@ mod rehearsal;
 mod report;
 mod splits;
 
+pub use batteries::{Batteries, Battery, BatteryQuestion, USABLE_SHARE};
 pub use commits::Commits;
 pub use cost::{RelayEnergy, RunCost, SEASON_DAYS, StationCost};
 pub use covering::covering_class;

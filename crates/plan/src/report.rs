@@ -10,8 +10,8 @@ use serde::Serialize;
 use crate::commits::{RUN_STEPS, Trial, metered};
 use crate::prices::{choices, prices};
 use crate::{
-    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, PlanQuestions,
-    RadioOption, RelayEnergy, RunCost, Splits, covering_class, options,
+    Batteries, Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks,
+    PlanQuestions, RadioOption, RelayEnergy, RunCost, Splits, covering_class, options,
 };
 
 /// Everything that `plan` says.
@@ -34,6 +34,8 @@ pub struct PlanReport {
     pub crew: CrewWork,
     /// In walking order.
     pub energy: Vec<RelayEnergy>,
+    /// If an idle draw is stated.
+    pub batteries: Option<Batteries>,
     pub fences: Vec<FenceOption>,
     pub radios: Vec<RadioOption>,
     pub long_links: LongLinks,
@@ -120,6 +122,7 @@ impl PlanReport {
             air_seconds: run.air_seconds,
             fits_radio: run.fits_period && run.reach.is_none_or(|it| it.is_enough),
             energy: run.each_relay.clone(),
+            batteries: None,
             run,
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,

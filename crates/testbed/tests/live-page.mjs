@@ -38,7 +38,8 @@ const cluster = launch("fenced", "--live");
 const url = await cluster.says(/http:\S+\/(?=\n)/);
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 const page = await browser.newPage({ viewport: { width: 1500, height: 900 } });
-page.setDefaultTimeout(60_000);
+// This only ends a test that would hang. All that it waits for lasts or recurs, and a run's row stays for longer than this.
+page.setDefaultTimeout(400_000);
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
 page.on("console", (line) => line.type() === "error" && !line.text().includes("net::ERR") && problems.push(line.text()));

@@ -15,8 +15,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
-    Commits, ENOUGH_COUNTED, Instead, PlanQuestions, PlanReport, counted_share, cover_backoff,
-    covering_class, power_span_db,
+    Batteries, BatteryQuestion, Commits, ENOUGH_COUNTED, Instead, PlanQuestions, PlanReport,
+    SEASON_DAYS, counted_share, cover_backoff, covering_class, power_span_db,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 use serde_json::json;
@@ -64,6 +64,15 @@ pub struct PlanOptions {
     /// What each run computes [default: the scenario's, or census]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     algorithms: Vec<String>,
+    /// Size each station's battery for this draw of its computer and clock, such as 0.4
+    #[arg(long, value_name = "WATTS", value_parser = amount)]
+    idle_watts: Option<f64>,
+    /// How long those batteries must last
+    #[arg(long, value_name = "N", default_value_t = SEASON_DAYS, value_parser = amount, requires = "idle_watts")]
+    days: f64,
+    /// Also say how long a battery of this size lasts
+    #[arg(long, value_name = "WH", value_parser = amount, requires = "idle_watts")]
+    battery_wh: Option<f64>,
     /// The share of rovers and of relays down when commits and energy are measured
     #[arg(long, value_name = "SHARE", default_value_t = 0.05, value_parser = share)]
     down: f64,
@@ -89,6 +98,10 @@ pub struct PlanOptions {
 fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
     PossibleValuesParser::new(RadioProfile::ALL.iter().map(|it| it.name))
         .try_map(|name| RadioProfile::named(&name))
+}
+
+fn amount(text: &str) -> Result<f64, &'static str> {
+    metres(text).or(Err("expected a number from 0 to 1000000"))
 }
 
 impl PlanOptions {
@@ -153,6 +166,14 @@ impl PlanOptions {
             PlanReport::of(&scenario, &questions)
         })?;
         report.crew = crew;
+        report.batteries = self.idle_watts.map(|idle_watts| {
+            let asked = BatteryQuestion {
+                idle_watts,
+                days: self.days,
+                battery_wh: self.battery_wh,
+            };
+            Batteries::of(&scenario, &report.run, asked)
+        });
         for (id, _) in scenario.names(|it| it.is_in_fence()) {
             let place = |it: &Scenario| Some(it.stations.get(usize::from(id))?.place);
             if unsurveyed.contains(&id) || place(&given) != place(&scenario) {

@@ -68,6 +68,9 @@ pub(crate) fn write_folder(
         save_table(&folder.join("energy.csv"), &report.energy)?;
         save_table(&folder.join("parts.csv"), &report.run.parts)?;
     }
+    if let Some(it) = &report.batteries {
+        save_table(&folder.join("batteries.csv"), &it.stations)?;
+    }
     write_map(&folder.join("map.svg"), map)
 }
 

@@ -1,7 +1,9 @@
 //! What a report says of radios.
 
-use quiet_mesh_core::Timing;
-use quiet_mesh_plan::{DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
+use quiet_mesh_core::{Role, Timing};
+use quiet_mesh_plan::{
+    Batteries, DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost, USABLE_SHARE,
+};
 use quiet_mesh_radio::modem::{BAUD, shortfall};
 use quiet_mesh_scenario::RadioProfile;
 use quiet_mesh_scenario::placer::Region;
@@ -98,14 +100,44 @@ pub(super) fn energy_lines(report: &PlanReport) -> Vec<String> {
     let all = report.energy.iter();
     let mut each = Vec::from_iter(all.filter_map(|it| Some((it.season_watt_hours?, it.id))));
     each.sort_by(|a, b| a.0.total_cmp(&b.0));
-    Vec::from_iter(each.first().zip(each.last()).map(|(least, most)| {
+    let radios = each.first().zip(each.last()).map(|(least, most)| {
         format!(
-            "In {SEASON_DAYS} days a relay's radio takes from {} Wh to the {} Wh of relay {}. Its computer and clock need more. --out writes each one's in energy.csv.",
+            "In {SEASON_DAYS} days a relay's radio takes from {} Wh to the {} Wh of relay {}. --out writes each one's in energy.csv.",
             figure(least.0),
             figure(most.0),
             most.1
         )
-    }))
+    });
+    let advice = "A station's computer and clock need more than its radio. Give their draw as --idle-watts to size the batteries.";
+    let batteries = (report.batteries.as_ref()).map_or(advice.to_owned(), battery_line);
+    radios.into_iter().chain([batteries]).collect()
+}
+
+fn battery_line(Batteries { asked, stations }: &Batteries) -> String {
+    let need = |(role, who)| {
+        let all = stations.iter().filter(|it| it.role == role);
+        let most = all.max_by(|a, b| a.used_wh.total_cmp(&b.used_wh))?;
+        let lasts = (asked.battery_wh.zip(most.lasts_days))
+            .map(|(size, days)| format!(" One of {size} Wh lasts it {days} days."));
+        Some(format!(
+            " {who} uses {} Wh, and needs a battery of {} Wh.{}",
+            figure(most.used_wh),
+            figure(most.needed_wh),
+            lasts.unwrap_or_default()
+        ))
+    };
+    let roles = [(Role::Rover, "A rover"), (Role::Relay, "The busiest relay")];
+    match String::from_iter(roles.into_iter().filter_map(need)) {
+        needs if needs.is_empty() => {
+            "This radio's draw is not known, so no battery is sized.".into()
+        }
+        needs => format!(
+            "Batteries for {} days at an idle draw of {} W, with {:.0}% of each used:{needs} --out writes each station's in batteries.csv.",
+            asked.days,
+            asked.idle_watts,
+            100.0 * USABLE_SHARE
+        ),
+    }
 }
 
 fn station_line(role: &str, cost: StationCost) -> String {

@@ -192,8 +192,6 @@ impl Present<'_> {
             &view.summary.departures,
             view.summary.timeline.attendances().pop(),
         );
-        let mut leavers = BTreeMap::<Run, usize>::new();
-        (departures.values()).for_each(|it| *leavers.entry(it.since.run).or_default() += 1);
         let roster = Vec::from_iter(view.roster.iter().filter(|it| it.role == Role::Rover));
         // A run neither counts nor excludes a rover that has been added since, and has no row for it.
         let rows = (view.rows.as_ref()).filter(|it| Some(it.run) == last.map(|it| it.moment.run));
@@ -211,14 +209,7 @@ impl Present<'_> {
                 name: entry.name.clone(),
                 is_counted: (last.filter(|_| departure.is_some() || has_row(station)))
                     .map(|_| departure.is_none()),
-                absence: departure.map(|it| {
-                    absence(
-                        view,
-                        (station, it),
-                        leavers[&it.since.run] - 1,
-                        roster.len(),
-                    )
-                }),
+                absence: departure.map(|it| absence(view, station, it)),
                 position: position(station),
                 tally: None,
                 today: None,

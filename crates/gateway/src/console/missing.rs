@@ -9,13 +9,8 @@ use crate::view::View;
 /// Fewer rovers that leave in one run may do so by chance, and so may under a tenth of the fleet.
 const CROWD: usize = 5;
 
-/// The absence of a `station` that left with so many `others`, of so many `rovers`.
-pub(super) fn absence(
-    view: &View,
-    (station, departure): (StationId, &Departure),
-    others: usize,
-    rovers: usize,
-) -> Absence {
+pub(super) fn absence(view: &View, station: StationId, departure: &Departure) -> Absence {
+    let Departure { others, rovers, .. } = *departure;
     let last_run = view.summary.timeline.decided.last().map(|it| it.moment.run);
     let upkeep = view.fence.as_ref().map(|it| &it.upkeep);
     let has_hole = upkeep.is_some_and(|it| !it.unserved.is_empty() || !it.cut_off.is_empty());

@@ -177,6 +177,17 @@ fn the_first_run_of_a_season_calls_no_rover_missing() {
 }
 
 #[test]
+fn today_s_finds_are_of_both_its_seasons() {
+    let camp = &mut Camp::new();
+    for (run, season, tally) in [(1, (0, 0), 10), (2, (0, 0), 30), (3, (1, 3), 4)] {
+        camp.commit(run, &[], tally);
+        camp.rows(run, season, tally);
+    }
+    let rover = camp.console(3, 1, 0).rovers.remove(1);
+    assert_eq!((rover.today, rover.tally), (Some(24), Some(4)));
+}
+
+#[test]
 fn an_order_a_day_and_a_change_are_shown_with_what_limits_them() {
     let order = json!({"key": "k", "sent_at": start(0), "to": 9, "text": "", "fate": "delivered", "detail": "3 did not confirm"});
     let retired = json!({"station": 9, "role": "retired", "name": "Ada"});
@@ -222,6 +233,18 @@ fn an_absence_outlasts_its_season_and_a_run_with_no_members_and_a_total_does_not
     );
     assert_eq!(absences(night)[..2], ["1 true unknown", "2 true crowd"]);
     assert_eq!(camp.console(3, 1, 0).census, None);
+    let result = json!({"count": 0, "sum": 0, "follows": 2});
+    let camp_after_a_theft = &mut Camp::new();
+    camp_after_a_theft.commit(1, &[], 0);
+    camp_after_a_theft.commit(2, &[1, 2, 3, 4, 5], 0);
+    camp_after_a_theft.report(
+        3,
+        json!({"status": "committed", "excluded": [1, 2, 3, 4], "result": result}),
+    );
+    assert_eq!(
+        absences(camp_after_a_theft.console(3, 0, 0))[0],
+        "2 true crowd"
+    );
     camp.commit(4, &[2, 3], 1);
     camp.commit(6, &[1, 2], 5);
     camp.rows(6, (1, 3), 5);

@@ -39,6 +39,9 @@ pub(crate) struct Departure {
     pub last_counted: Option<Moment>,
     /// The last run since then that follows results which are not known here.
     pub gap_before: Option<Run>,
+    /// How many others left in the same run, and how many rovers that run's roster had.
+    pub others: usize,
+    pub rovers: usize,
     /// The relays that went unheard in the same run, and still are.
     pub relays: Vec<StationId>,
 }
@@ -96,6 +99,10 @@ fn departures(runs: &[&Decided]) -> BTreeMap<StationId, Departure> {
             since: since.moment,
             last_counted: before.map(|it| it.moment),
             gap_before: (gap.map(|it| it.moment.run)).filter(|&it| it > since.moment.run),
+            others: (since.excluded.iter())
+                .filter(|&&id| id != station && before.is_some_and(|it| !it.excludes(id)))
+                .count(),
+            rovers: rovers(since).unwrap_or(0) as usize,
             relays: since.relays_down.iter().copied().filter(went_too).collect(),
         };
         (station, departure)
@@ -103,22 +110,33 @@ fn departures(runs: &[&Decided]) -> BTreeMap<StationId, Departure> {
     last.excluded.iter().map(departure).collect()
 }
 
+/// A day on which a season begins has a span of each.
 fn finds(history: &History, timeline: &Timeline) -> Result<Option<Finds>> {
-    let Some(span) = timeline.spans(Period::Day, [None; 2], true).pop() else {
+    let spans = timeline.spans(Period::Day, [None; 2], true);
+    let of = |it: &Decided| history.counted("tally", it.moment.run);
+    let Some(end) = spans.last().map(|it| it.end) else {
         return Ok(None);
     };
-    let of = |it: &Decided| history.counted("tally", it.moment.run);
-    let base = span.base.map(of).transpose()?.flatten().unwrap_or_default();
-    Ok(of(span.end)?.map(|tallies| {
+    let Some(tallies) = of(end)? else {
+        return Ok(None);
+    };
+    let (mut of_day, mut is_day_exact) = (vec![None; tallies.len()], true);
+    for span in spans.iter().filter(|it| it.end.day == end.day) {
+        let base = span.base.map(of).transpose()?.flatten().unwrap_or_default();
+        let grown = of(span.end)?.unwrap_or_default();
         let value = |all: &[Option<u32>], id| all.get(id).copied().flatten().map(u64::from);
-        let growth = |id| span.growth(value(&base, id), value(&tallies, id));
-        Finds {
-            moment: span.end.moment,
-            season: span.end.season,
-            day: span.end.day,
-            of_day: (0..tallies.len()).map(growth).collect(),
-            is_day_exact: span.is_exact,
-            tallies,
+        for (id, found) in of_day.iter_mut().enumerate() {
+            let growth = span.growth(value(&base, id), value(&grown, id));
+            *found = growth.map(|it| it + found.unwrap_or(0)).or(*found);
         }
+        is_day_exact &= span.is_exact;
+    }
+    Ok(Some(Finds {
+        moment: end.moment,
+        season: end.season,
+        day: end.day,
+        of_day,
+        is_day_exact,
+        tallies,
     }))
 }

@@ -8,7 +8,8 @@ use quiet_mesh_core::{Fleet, StationId, Time};
 
 use super::{RunAnswer, RunSummary};
 
-const RUNS_SHOWN: usize = 12;
+/// A day of them.
+const RUNS_SHOWN: usize = 144;
 
 #[derive(Clone)]
 pub struct Scoreboard(Arc<Mutex<Scores>>);
