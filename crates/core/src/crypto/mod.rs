@@ -11,5 +11,6 @@ pub(crate) mod readers;
 pub(crate) mod rows;
 pub(crate) mod seal;
 pub(crate) mod secrets;
+mod short_siv;
 pub(crate) mod square;
 pub(crate) mod stack;

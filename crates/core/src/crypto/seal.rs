@@ -4,6 +4,7 @@ use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 
 use super::keys::Key;
+use super::short_siv::ShortSiv;
 use super::stack::without_traces;
 use crate::crypto::erased::Erased;
 use crate::wire::FRAME_LAYOUT;
@@ -13,8 +14,14 @@ use crate::{Fleet, Keys, Received, Slot, Square, TAG_LEN};
 /// alone, and opens in no other slot, run or fleet.
 #[derive(Clone)]
 pub struct Seal {
-    cipher: Cipher,
+    cipher: FrameCipher,
     pub(crate) digest_key: Key,
+}
+
+#[derive(Clone)]
+enum FrameCipher {
+    Gossip(Cipher),
+    Fence(ShortSiv),
 }
 
 impl Seal {
@@ -31,25 +38,39 @@ impl Seal {
 
     fn under(fleet: &Fleet, key: &Key) -> Self {
         let key = key.derive(fleet.binding());
+        let frame_key = key.derive(FRAME_LAYOUT);
         Seal {
-            cipher: Cipher::new(&key.derive(FRAME_LAYOUT)),
+            cipher: match fleet.timetable() {
+                None => FrameCipher::Gossip(Cipher::new(&frame_key)),
+                Some(_) => FrameCipher::Fence(ShortSiv::new(&frame_key.derive(b"short tags"))),
+            },
             digest_key: key.derive(b"digests"),
         }
     }
 
-    /// Encrypts all but the last [`TAG_LEN`] bytes of `frame`, and puts the tag in those.
+    /// Encrypts `frame` but for the room at its end, and puts the tag there.
     pub fn seal(&self, slot: Slot, frame: &mut [u8]) {
-        self.cipher.seal(slot, frame);
+        self.seal_bound(slot, 0, frame);
     }
 
     /// Decrypts `frame` in place and returns its body, unless it was not sealed for this slot.
     pub fn open<'a>(&self, slot: Slot, frame: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.cipher.open(slot, frame)
+        self.open_bound(slot, 0, frame)
     }
 
-    /// Seals a frame that opens only for a station with the same `binding`.
+    /// Seals a frame that opens only for a station with the same `binding`. Gossip has none.
     pub(crate) fn seal_bound(&self, slot: Slot, binding: u64, frame: &mut [u8]) {
-        self.cipher.seal_with(slot, &binding.to_le_bytes(), frame);
+        match &self.cipher {
+            FrameCipher::Gossip(it) => it.seal(slot, frame),
+            FrameCipher::Fence(it) => it.seal(slot, binding, frame),
+        }
+    }
+
+    fn open_bound<'a>(&self, slot: Slot, binding: u64, frame: &'a mut [u8]) -> Option<&'a [u8]> {
+        match &self.cipher {
+            FrameCipher::Gossip(it) => it.open(slot, frame),
+            FrameCipher::Fence(it) => it.open(slot, binding, frame),
+        }
     }
 
     /// The body of a frame that was sealed for this slot, and with this `binding` or none.
@@ -60,9 +81,9 @@ impl Seal {
         frame: &'a dyn Received,
     ) -> Option<Cow<'a, [u8]>> {
         frame.body((&self.digest_key.0, binding), &|| {
-            let (mut body, context) = (frame.bytes().to_vec(), binding.map(u64::to_le_bytes));
-            (self.cipher).open_with(slot, context.as_slice().as_flattened(), &mut body)?;
-            body.truncate(body.len() - TAG_LEN);
+            let mut body = frame.bytes().to_vec();
+            let len = (self.open_bound(slot, binding.unwrap_or(0), &mut body)?).len();
+            body.truncate(len);
             Some(body)
         })
     }
@@ -78,25 +99,15 @@ impl Cipher {
     }
 
     pub fn seal(&self, nonce: u64, bytes: &mut [u8]) {
-        self.seal_with(nonce, &[], bytes);
-    }
-
-    pub fn open<'a>(&self, nonce: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.open_with(nonce, &[], bytes)
-    }
-
-    fn seal_with(&self, nonce: u64, context: &[u8], bytes: &mut [u8]) {
         let (body, tag) = bytes.split_at_mut(bytes.len() - TAG_LEN);
-        let sealed = self
-            .0
-            .encrypt_in_place_detached(&widen(nonce), context, body);
+        let sealed = self.0.encrypt_in_place_detached(&widen(nonce), &[], body);
         tag.copy_from_slice(&sealed.expect("far below the cipher's limit"));
     }
 
-    fn open_with<'a>(&self, nonce: u64, context: &[u8], bytes: &'a mut [u8]) -> Option<&'a [u8]> {
+    pub fn open<'a>(&self, nonce: u64, bytes: &'a mut [u8]) -> Option<&'a [u8]> {
         let (body, tag) = bytes.split_last_chunk_mut::<TAG_LEN>()?;
         self.0
-            .decrypt_in_place_detached(&widen(nonce), context, body, &Tag::from(*tag))
+            .decrypt_in_place_detached(&widen(nonce), &[], body, &Tag::from(*tag))
             .ok()?;
         Some(body)
     }

@@ -78,7 +78,7 @@ impl Timing {
 
     fn fenced(class: &Class, timetable: &Timetable, save_ms: u64) -> Self {
         let phases = Vec::from_iter(timetable.blocks().iter().map(|it| {
-            let (slots, len) = (it.slots as Slot, it.body_len + TAG_LEN);
+            let (slots, len) = (it.slots as Slot, it.frame_len());
             let (block_slots, frame_len, slot_ns) = match it.stage {
                 PhaseKind::Silence => (1, 0, save_ms * 1_000_000),
                 _ => (

@@ -237,7 +237,7 @@ fn a_stated_timetable_is_played_as_it_stands_and_nonsense_is_refused() {
     let spread = timing.phases().find(|it| it.kind == PhaseKind::Spread);
     assert_eq!(
         (timing.save_ns(), spread.unwrap().frame_len),
-        (700_000_000, 166)
+        (700_000_000, 158)
     );
     counted(&mut sim, &scenario.rovers());
 }
@@ -492,5 +492,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "3d2afa1ecb4a515f");
+    assert_eq!(&frames.finalize().to_hex()[..16], "8d3aacbe15decaf0");
 }

@@ -12,7 +12,7 @@ use super::stage::{Block, Stage};
 use super::waves::CYCLE;
 use crate::fence::ROLL;
 use crate::fence::frames::{self, ACCEPTORS, Format, Frame, PASSES, RowList};
-use crate::{Run, Slot, TAG_LEN};
+use crate::{Run, Slot};
 
 /// How often a call request, its acknowledgement and an invitation are sent.
 const REPEATS: usize = 3;
@@ -79,7 +79,7 @@ impl Timetable {
         it.push::<frames::Decision>(Stage::Decision, sizing.decision_slots());
         it.push::<frames::Delivery>(Stage::Delivery, budget.delivery);
         it.end_with(beacon::least(shape, load));
-        let fits = |block: &Block| block.body_len + TAG_LEN <= load.radio.max_frame_len;
+        let fits = |block: &Block| block.frame_len() <= load.radio.max_frame_len;
         (it.blocks.iter().all(fits) && load.longest_row <= RowList::LONGEST_ROW).then_some(it)
     }
 
@@ -175,7 +175,7 @@ impl Timetable {
             }),
             slots,
             body_len,
-            ns: with_pause(slots) * radio.slot_ns(body_len + TAG_LEN),
+            ns: with_pause(slots) * radio.slot_ns(stage.frame_len(body_len)),
         });
     }
 

@@ -5,8 +5,9 @@ use super::load::{ANNOUNCEMENT_LEN, LEAST_CROWD, Load};
 use super::shape::Shape;
 use super::waves::CYCLE;
 use crate::fence::frames::{Gathered, Piece, RowList, row_room};
+use crate::quorum_of;
+use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-use crate::{TAG_LEN, quorum_of};
 
 /// The first of the acceptors pool their rows, so that they have one draft.
 pub(crate) const POOLERS: usize = 5;
@@ -249,8 +250,8 @@ impl Sizing {
     /// ones cross the fence sooner.
     fn quickest(&self, slots: impl Fn(usize) -> Option<usize>) -> Option<usize> {
         let radio = self.load.radio;
-        let lens = 1..=radio.max_frame_len.min(2_048).checked_sub(TAG_LEN)?;
-        let timed = |len| Some((slots(len)? as u64 * radio.slot_ns(len + TAG_LEN), len));
+        let lens = 1..=radio.max_frame_len.min(2_048).checked_sub(SHORT_TAG_LEN)?;
+        let timed = |len| Some((slots(len)? as u64 * radio.slot_ns(len + SHORT_TAG_LEN), len));
         lens.filter_map(timed).min().map(|(_, len)| len)
     }
 }

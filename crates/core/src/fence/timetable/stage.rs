@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::wire::SHORT_TAG_LEN;
+use crate::{Slot, TAG_LEN};
 
 /// What a block is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +81,12 @@ impl Stage {
         )
     }
 
+    /// That of its frames with so long a body. The beacon's have a seal of their own, which every release opens.
+    pub(crate) fn frame_len(self, body_len: usize) -> usize {
+        let is_beacon = self == Stage::Beacon;
+        body_len + if is_beacon { TAG_LEN } else { SHORT_TAG_LEN }
+    }
+
     /// What its frames are sealed for, besides their slot.
     pub(crate) fn binding(self) -> Binding {
         use Stage::*;
@@ -131,6 +138,11 @@ pub struct Block {
 }
 
 impl Block {
+    /// The bytes of a frame with its tag.
+    pub fn frame_len(&self) -> usize {
+        self.stage.frame_len(self.body_len)
+    }
+
     /// Whether it is the first block of a watch, in which stations say whom they have heard.
     pub(crate) fn begins_watch(&self) -> bool {
         self.stage == Stage::Watch && self.nth.is_multiple_of(2)

@@ -16,7 +16,7 @@ use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
 use crate::snapshot::Proposal;
 use crate::wire::mix::mix;
-use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall, TAG_LEN};
+use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall};
 
 #[derive(Clone)]
 pub(super) struct Round {
@@ -292,7 +292,7 @@ impl Round {
     }
 
     fn has_length(&self, frame: &[u8]) -> bool {
-        frame.len() == self.block.body_len + TAG_LEN
+        frame.len() == self.block.frame_len()
     }
 
     /// Making a frame changes nothing, so this is where a relay learns what it has sent before `offset`.
