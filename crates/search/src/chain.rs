@@ -3,9 +3,7 @@
 //! It makes more than a command does: periods that change, and hardware that is let in again. Fleets of earlier
 //! releases have those in their past, so the stations' rules must bear them.
 
-use quiet_mesh_core::chain::{
-    Allowance, Electorate, Epoch, Gap, Header, Membership, Start, TooFewLeft, in_force, is_wanted,
-};
+use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Header, Membership, Start, TooFewLeft};
 
 /// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,19 +49,6 @@ impl Chain {
     /// The number of a season that no epoch has had.
     pub fn next_season(&self) -> u32 {
         self.0.iter().fold(0, |most, it| most.max(it.season)) + 1
-    }
-
-    /// The earliest start of an epoch that is handed over at `now_ns`, and `needs` so long to spread while
-    /// a given one is in force. It waits its turn behind any that starts sooner, and cancels the others.
-    pub fn earliest_start_ns(&self, now_ns: i128, needs: impl Fn(&Epoch) -> Allowance) -> i128 {
-        let current = in_force(&self.0, now_ns).unwrap_or(self.last());
-        let waiting =
-            (self.0.iter()).filter(|it| it.start.ns > now_ns && is_wanted(it, &self.0, now_ns));
-        let soonest_ns = current.start.after(now_ns, needs(current).runs);
-        waiting.fold(soonest_ns, |start_ns, it| match it.start.ns < start_ns {
-            true => it.start.after(it.start.ns, needs(it).alone),
-            false => start_ns,
-        })
     }
 
     /// The epoch that makes `change`. `committed` is any snapshot that a station has committed. A later one

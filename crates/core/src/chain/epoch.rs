@@ -1,4 +1,4 @@
-//! What the operator signs, and which of those a station plays.
+//! What the operator signs.
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -252,24 +252,6 @@ impl Epoch {
     pub fn margin(&self, voters: Electorate, ids: impl Iterator<Item = StationId>) -> isize {
         ids.filter(|&id| self.is_among(voters, id)).count() as isize - voters.quorum as isize
     }
-}
-
-/// The epoch that a station plays at `now_ns`: the highest of those it has `held` that has started. If it
-/// has no keys for that one, it is silent.
-pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now_ns: i128) -> Option<&'a Epoch> {
-    let started = held.into_iter().filter(|it| it.start.ns <= now_ns);
-    started.max_by_key(|it| it.number)
-}
-
-/// Whether a station that has `held` these would ever play `epoch`, from `now_ns` on. It takes, keeps and
-/// passes on every such epoch, and erases the rest.
-pub fn is_wanted<'a>(
-    epoch: &Epoch,
-    held: impl IntoIterator<Item = &'a Epoch>,
-    now_ns: i128,
-) -> bool {
-    let due_ns = epoch.start.ns.max(now_ns);
-    in_force(held, due_ns).is_none_or(|it| it.number <= epoch.number)
 }
 
 /// The quorum of so many voters. Any two quorums share more than 5% of them.

@@ -11,6 +11,6 @@ mod header;
 mod operator;
 mod stored;
 
-pub use epoch::{Electorate, Epoch, Gap, Membership, Start, in_force, is_wanted, quorum_of};
+pub use epoch::{Electorate, Epoch, Gap, Membership, Start, quorum_of};
 pub use header::{Disk, Entrant, Entrants, Header, Named, Version, may_enter};
 pub use operator::{Allowance, TooFewLeft};

@@ -119,11 +119,6 @@ impl Recipient {
         verdict.is_ok().then_some(signed)
     }
 
-    /// Whether its keys have not moved past `epoch`.
-    pub fn reaches(&self, epoch: u32) -> bool {
-        self.path.epoch() <= epoch
-    }
-
     /// The keys and ground secret of `epoch`, unless this station is shut out. It can never open them again.
     pub fn open(
         &mut self,

@@ -6,9 +6,7 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::Run;
-use quiet_mesh_core::chain::{
-    Disk, Entrant, Entrants, Epoch, Header, in_force, is_wanted, may_enter,
-};
+use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Header, may_enter};
 
 use crate::story::{Broken::*, Set, Story, members, set_of, subsets};
 
@@ -18,7 +16,6 @@ pub enum Breach {
     RunUndone,
     SeasonFell,
     NonceUsedTwice,
-    ThiefStillIn,
     RunLost,
     NoConvergence,
 }
@@ -88,6 +85,10 @@ impl Fleet {
         self.commits.iter().flatten().last()
     }
 
+    pub fn on(&self) -> Set {
+        set_of((0..self.machines.len()).filter(|&it| self.machines[it].is_on))
+    }
+
     pub fn judge(&mut self, holds: bool, breach: Breach) {
         self.breach = self.breach.or((!holds).then_some(breach));
     }
@@ -141,19 +142,15 @@ impl Fleet {
     pub fn give(&mut self, story: &Story, machine: usize, epoch: usize) {
         if self.wants(story, machine, epoch) {
             if story.breaks(LaterEpochSupersedes) {
-                self.machines[machine].held = set_of(self.in_force(story, machine).into_iter());
+                self.machines[machine].held = set_of(self.in_force(machine).into_iter());
             }
             self.machines[machine].held |= 1 << epoch;
         }
     }
 
-    pub fn in_force(&self, story: &Story, machine: usize) -> Option<usize> {
-        let epoch = match story.breaks(LatestStartWins) {
-            true => (self.folder(machine).filter(|it| it.start.ns <= self.now))
-                .max_by_key(|it| it.start.ns),
-            false => in_force(self.folder(machine), self.now),
-        };
-        self.epochs.element_offset(epoch?)
+    fn in_force(&self, machine: usize) -> Option<usize> {
+        self.epochs
+            .element_offset(in_force(self.folder(machine), self.now)?)
     }
 
     pub fn run_at(&self, epoch: usize, now: i128) -> Option<Run> {
@@ -171,7 +168,7 @@ impl Fleet {
                 is_on, endorsed, ..
             } = self.machines[it];
             is_on
-                && self.in_force(story, it) == Some(epoch)
+                && self.in_force(it) == Some(epoch)
                 && (may_enter(run, endorsed) || story.breaks(EndorsementsAreForgotten))
         }))
     }
@@ -364,10 +361,7 @@ impl Fleet {
         // An epoch that is yet to be made on a false word may have lower numbers still.
         let may_fall = (self.epochs.len()..story.rosters.len()).any(|it| story.is_marked(it, '?'));
         for machine in 0..self.machines.len() {
-            let is_kept = |&it: &usize| {
-                is_wanted(&self.epochs[it], self.folder(machine), self.now)
-                    || story.breaks(LatestStartWins)
-            };
+            let is_kept = |&it: &usize| is_wanted(&self.epochs[it], self.folder(machine), self.now);
             self.machines[machine].held =
                 set_of(members(self.machines[machine].held).filter(is_kept));
             self.machines[machine]
@@ -388,15 +382,15 @@ impl Fleet {
 
     /// Each station that is on hears the beacon of every epoch that another plays.
     pub fn hear_beacons(&mut self, story: &Story) {
-        let on = set_of((0..self.machines.len()).filter(|&it| self.machines[it].is_on));
+        let on = self.on();
         let played = |it: usize| {
-            self.in_force(story, it)
+            self.in_force(it)
                 .filter(|&epoch| story.rosters[epoch] >> it & 1 == 1)
         };
         for epoch in members(set_of(members(on).filter_map(played))) {
             for machine in members(on) {
                 let period = |it: usize| self.epochs[it].start.period_ns;
-                let is_in_step = self.in_force(story, machine).map(period) == Some(period(epoch));
+                let is_in_step = self.in_force(machine).map(period) == Some(period(epoch));
                 if is_in_step || !story.breaks(BeaconKeepsTheEpochsCalendar) {
                     self.give(story, machine, epoch);
                 }
@@ -418,4 +412,16 @@ impl Fleet {
             committers == story.rosters[last] && self.last_commit().is_some_and(has_vote)
         })
     }
+}
+
+/// The highest of the epochs `held` that has started. One that goes by hand begins so, and a committed one begins
+/// at fewer moments, so this allows every order in which stations can change over.
+pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now: i128) -> Option<&'a Epoch> {
+    let started = held.into_iter().filter(|it| it.start.ns <= now);
+    started.max_by_key(|it| it.number)
+}
+
+/// Whether a station that has `held` these would ever play `epoch`.
+fn is_wanted<'a>(epoch: &Epoch, held: impl IntoIterator<Item = &'a Epoch>, now: i128) -> bool {
+    in_force(held, epoch.start.ns.max(now)).is_none_or(|it| it.number <= epoch.number)
 }

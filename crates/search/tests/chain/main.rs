@@ -27,6 +27,7 @@ const ROUGH: Bounds = Bounds {
 
 const CALM: Bounds = Bounds {
     ticks: 10,
+    leads: &[2],
     calm: Some(""),
     ..ROUGH
 };
@@ -86,19 +87,9 @@ cases! {
     a_replacement_is_undone: ROUGH ["abcd", "abcD", "abcd"] { images: 1 } [
         ReturningHardwareHasAllVotes => TwoResults | RunUndone
     ]
-    no_run_is_lost_to_rovers_in_crates: CALM ["abcd", "abcdefg", "abcefg$"] { calm: Some("efg") } [
+    no_run_is_lost_to_rovers_in_crates: CALM ["abcd", "abcdefg", "abcefg"] { calm: Some("efg") } [
         VotersMoveAtOnce => RunLost,
         VotersMoveAtABareQuorum => RunLost
-    ]
-    no_run_is_lost_to_changes_in_a_row: CALM ["abcde", "abcdE", "abcdE*+", "abcE"] { ticks: 14 } [
-        NoTurnsToSpread => RunLost
-    ]
-    a_theft_waits_for_no_change: CALM ["abcde", "abcdE", "abcdE*+", "abcE$"] { ticks: 14 } [
-        TheftsAreLong => ThiefStillIn,
-        LaterEpochSupersedes => RunLost
-    ]
-    a_theft_overtakes_a_planned_season: CALM ["abcde", "abcde*>", "abcd$", "abcd*>"] { ticks: 12 } [
-        LatestStartWins => ThiefStillIn
     ]
 }
 
@@ -121,18 +112,10 @@ cases! {
 
 #[test]
 fn a_number_that_is_given_twice_gives_two_results() {
-    let (epochs, broken) = (&["abcd", "abcD", "abCd"], Some(NumberGivenTwice));
-    let found = Bounds {
-        epochs,
-        broken,
-        ticks: 4,
-        ..ROUGH
-    }
-    .search();
-    assert!(
-        matches!(found, Breached(TwoResults | RunUndone)),
-        "{found:?}"
-    );
+    let mut bounds = ROUGH;
+    (bounds.epochs, bounds.ticks) = (&["abcd", "abcD", "abCd"], 4);
+    bounds.broken = Some(NumberGivenTwice);
+    assert!(matches!(bounds.search(), Breached(TwoResults | RunUndone)));
 }
 
 #[test]

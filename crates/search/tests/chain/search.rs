@@ -1,12 +1,10 @@
 //! Every history within a story's bounds.
 
-use quiet_mesh_core::Allowance;
-use quiet_mesh_core::chain::{Disk, in_force, is_wanted};
-use quiet_mesh_search::chain::Chain;
+use quiet_mesh_core::chain::Disk;
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
-use crate::fleet::{Breach, Fleet, Proposal};
-use crate::story::{Bounds, Broken::*, FAR, RUNS_TO_SPREAD, Set, Story, members, set_of, subsets};
+use crate::fleet::{Breach, Fleet, Proposal, in_force};
+use crate::story::{Bounds, Broken::*, Set, Story, members, subsets};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Move {
@@ -43,11 +41,6 @@ pub struct Point {
     lost_stores: u8,
     images: u8,
     has_backup: bool,
-    /// In a calm fleet: the epochs that have reached everyone, and the one under way with its runs so far.
-    spread: Set,
-    spreading: Option<(usize, i128)>,
-    /// In a calm fleet: the stolen machines, and the runs since the theft.
-    theft: Option<(Set, i128)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -82,26 +75,11 @@ impl Bounds {
 }
 
 impl Story {
-    /// A theft's announcement is short enough for one run.
-    fn runs_alone(&self, epoch: usize) -> u64 {
-        RUNS_TO_SPREAD - u64::from(self.is_marked(epoch, '$') && !self.breaks(TheftsAreLong))
-    }
-
     fn operator_moves(&self, Point { fleet, .. }: &Point, moves: &mut Vec<Move>) {
-        let chain = || Chain::new(fleet.epochs.to_vec());
-        let needs = |_: &_| Allowance {
-            runs: RUNS_TO_SPREAD,
-            alone: self.runs_alone(fleet.epochs.len()),
-            forced: RUNS_TO_SPREAD,
-        };
-        let starts = match self.bounds.calm {
-            _ if fleet.epochs.len() == self.rosters.len() => return,
-            _ if self.is_marked(fleet.epochs.len(), '>') => vec![fleet.now + FAR],
-            Some(_) if self.breaks(NoTurnsToSpread) => vec![fleet.now + i128::from(RUNS_TO_SPREAD)],
-            Some(_) => vec![chain().earliest_start_ns(fleet.now, needs)],
-            None => self.bounds.leads.iter().map(|it| fleet.now + it).collect(),
-        };
-        for start in starts {
+        if fleet.epochs.len() == self.rosters.len() {
+            return;
+        }
+        for start in self.bounds.leads.iter().map(|it| fleet.now + it) {
             moves.extend([false, true].map(|has_looked| Move::Make { start, has_looked }));
         }
     }
@@ -111,10 +89,7 @@ impl Story {
         for epoch in (0..fleet.epochs.len()).filter(|&it| fleet.wants(self, machine, it)) {
             // One that is shut out need only stay away, which it may do anyhow.
             let is_audible = self.rosters[epoch] >> machine & 1 == 1
-                && match bounds.calm {
-                    Some(_) => point.spreading.is_some_and(|it| it.0 == epoch),
-                    None => bounds.hears_early || fleet.epochs[epoch].start.ns <= fleet.now,
-                };
+                && (bounds.hears_early || fleet.epochs[epoch].start.ns <= fleet.now);
             moves.extend(is_audible.then_some(Move::Hear { machine, epoch }));
         }
         moves.extend((!fleet.machines[machine].is_on).then_some(Move::SwitchOn(machine)));
@@ -154,48 +129,15 @@ impl Story {
         }
     }
 
-    /// Plays a run with no fault, in which the earliest waiting announcement spreads.
-    fn play_calmly(&self, point: &mut Point) {
-        let fleet = &mut point.fleet;
-        let epochs = fleet.epochs.clone();
-        let epoch = in_force(&*epochs, fleet.now).unwrap().number as usize;
-        if fleet.run_at(epoch, fleet.now).is_none() {
-            return;
-        }
-        let mut waiting = (0..epochs.len()).filter(|&it| {
-            point.spread >> it & 1 == 0 && is_wanted(&epochs[it], &*epochs, fleet.now)
-        });
-        let carried = if self.breaks(LaterEpochSupersedes) {
-            waiting.next_back()
-        } else {
-            waiting.next()
-        };
-        let stolen = point.theft.map_or(0, |it| it.0);
+    /// Plays a run with no fault, and then gives every epoch to each machine that is on.
+    fn play_calmly(&self, fleet: &mut Fleet) {
+        let epoch = in_force(&*fleet.epochs, fleet.now).unwrap().number as usize;
         let has_stayed = self.rosters[epoch] & self.rosters[0];
-        if let Some((_, runs)) = &mut point.theft {
-            let is_open = |it: usize| self.rosters[it] & stolen != 0;
-            let mut others = members(has_stayed & !stolen);
-            let is_shut_out = others.all(|it| !fleet.in_force(self, it).is_some_and(is_open));
-            fleet.judge(*runs < 2 || is_shut_out, Breach::ThiefStillIn);
-            *runs = 2.min(*runs + 1);
-        }
         fleet.hear_beacons(self);
         let committers = fleet.play_calmly(self);
-        let on = set_of((0..fleet.machines.len()).filter(|&it| fleet.machines[it].is_on));
         fleet.judge(committers & has_stayed == has_stayed, Breach::RunLost);
-        let runs = |epoch| {
-            point
-                .spreading
-                .filter(|it| it.0 == epoch)
-                .map_or(1, |it| it.1 + 1)
-        };
-        point.spreading = carried.map(|it| (it, runs(it)));
-        if let Some((epoch, _)) = point
-            .spreading
-            .take_if(|it| it.1 == self.runs_alone(it.0).into())
-        {
-            members(on & !stolen).for_each(|it| fleet.give(self, it, epoch));
-            point.spread |= 1 << epoch;
+        for machine in members(fleet.on()) {
+            (0..fleet.epochs.len()).for_each(|it| fleet.give(self, machine, it));
         }
     }
 }
@@ -211,9 +153,6 @@ impl Model for Story {
             lost_stores: 0,
             images: 0,
             has_backup: false,
-            spread: 1,
-            spreading: None,
-            theft: None,
         }]
     }
 
@@ -242,14 +181,8 @@ impl Model for Story {
         let fleet = &mut point.fleet;
         match step {
             Move::Make { start, has_looked } => {
-                let (index, seen) = (
-                    fleet.epochs.len(),
-                    fleet.last_commit().filter(|_| has_looked),
-                );
+                let seen = fleet.last_commit().filter(|_| has_looked);
                 fleet.add(self, self.next_epoch(&fleet.epochs, start, seen).ok()?);
-                if self.is_marked(index, '$') {
-                    point.theft = Some((self.rosters[index - 1] & !self.rosters[index], 0));
-                }
             }
             Move::Hear { machine, epoch } => fleet.give(self, machine, epoch),
             Move::SwitchOn(machine) => fleet.machines[machine].is_on = true,
@@ -287,7 +220,7 @@ impl Model for Story {
             Move::EndorseTwo => fleet.judge(false, Breach::TwoResults),
             Move::Tick => {
                 if self.bounds.calm.is_some() {
-                    self.play_calmly(&mut point);
+                    self.play_calmly(fleet);
                 }
                 point.fleet.tick(self);
                 point.played = 0;

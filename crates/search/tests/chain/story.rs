@@ -21,8 +21,7 @@ pub fn subsets(set: Set) -> impl Iterator<Item = Set> + Clone {
 pub struct Bounds {
     /// Each epoch's rovers, a letter for each machine. `D` is other hardware for the id of `d`. Marks:
     /// `+` a period of two ticks, `*` a new season, `!` a new era, `~` made by an earlier release,
-    /// `>` planned far ahead, `?` made with every earlier epoch ruled out, and
-    /// `$` a machine that the last epoch had is stolen.
+    /// and `?` made with every earlier epoch ruled out.
     pub epochs: &'static [&'static str],
     pub ticks: i128,
     /// The ticks from the making of an epoch to its start that the operator may choose.
@@ -34,7 +33,7 @@ pub struct Bounds {
     pub lost_stores: u8,
     /// Whole machines that are put back, unnoticed.
     pub images: u8,
-    /// If set, nothing fails, and epochs start as early as they can spread. The machines that it names
+    /// If set, nothing fails, and every machine that is on is given each epoch. The machines that it names
     /// stay in their crates for any time.
     pub calm: Option<&'static str>,
     pub broken: Option<Broken>,
@@ -60,20 +59,11 @@ pub enum Broken {
     SeasonsFall,
     AnyRosterMayFollow,
     ReleasedEpochsNeedOwnQuorum,
-    LatestStartWins,
     LaterEpochSupersedes,
-    NoTurnsToSpread,
-    TheftsAreLong,
     BeaconKeepsTheEpochsCalendar,
     BeaconNonceIsTheRun,
     NumberGivenTwice,
 }
-
-/// The runs that an announcement takes to reach a calm fleet.
-pub const RUNS_TO_SPREAD: u64 = 2;
-
-/// The lead of an epoch that is planned far ahead.
-pub const FAR: i128 = 6;
 
 /// [`Bounds`], with its letters read.
 #[derive(Debug)]
