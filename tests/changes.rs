@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 
 use common::process::Process;
-use common::{Scratch, json, printed, run};
+use common::{Scratch, json, printed};
 use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
@@ -50,11 +50,7 @@ impl Field {
         let line = format!("channel {scenario} --dir air --clock virtual --hold --patience 100000");
         self.channel = None;
         self.channel = Some(Process::start(&self.dir, &line, "air.log"));
-        wait_until(|| {
-            let status = run(&self.dir, "steer air status --json").stdout;
-            serde_json::from_slice(&status)
-                .is_ok_and(|it: Value| it["attached"] == self.stations.len())
-        });
+        wait_until(|| self.ask("steer air status".into())["attached"] == self.stations.len());
     }
 
     /// Starts the stations that `epoch` has added.
@@ -120,8 +116,7 @@ impl Field {
 
     /// What the command prints, whether or not it succeeds.
     fn ask(&self, line: String) -> Value {
-        serde_json::from_slice(&run(&self.dir, &format!("{line} --json")).stdout)
-            .unwrap_or_default()
+        self.dir.answer(&format!("{line} --json"))
     }
 
     fn status(&self, id: usize) -> Value {

@@ -22,12 +22,6 @@ impl Shell {
         shell
     }
 
-    fn copy(&self, from: &str, to: &str) {
-        let mut cp = std::process::Command::new("cp");
-        let status = cp.args(["-a", from, to]).current_dir(&*self.0).status();
-        assert!(status.unwrap().success());
-    }
-
     fn spawn(&self, line: &str) -> Process {
         Process::start(&self.0, line, "log")
     }
@@ -37,17 +31,12 @@ impl Shell {
         serde_json::from_str(&common::printed(&self.0, line)).unwrap_or_default()
     }
 
-    /// What the command prints, whether or not it succeeds.
-    fn answer(&self, line: &str) -> Value {
-        serde_json::from_slice(&common::run(&self.0, line).stdout).unwrap_or_default()
-    }
-
     /// The channel's status, once it passes `test`.
     #[track_caller]
     fn status_when(&self, test: impl Fn(&Value) -> bool) -> Value {
         let started = Instant::now();
         loop {
-            let status = self.answer("steer air status --json");
+            let status = self.0.answer("steer air status --json");
             if test(&status) {
                 return status;
             }
@@ -128,7 +117,7 @@ fn signals_cost_time_and_nothing_else() {
 fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed() {
     let shell = Shell::new(&format!("basin --stations {STATIONS}"));
     shell.run("provision mesh --out fleet --unfenced");
-    shell.copy("fleet", "image");
+    shell.0.copy("fleet", "image");
     let start = |folders: &dyn Fn(usize) -> &'static str| {
         let station = |id| format!("station {}/station-{id} --channel air", folders(id));
         let lines = (0..STATIONS)
@@ -174,25 +163,29 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
         for id in 0..ROVERS {
             let line = format!("result fleet/station-{id} --run {last} --json");
             let is_over = |it: &str| it != "pending";
-            wait_until(|| shell.answer(&line)["status"].as_str().is_some_and(is_over));
+            wait_until(|| {
+                shell.0.answer(&line)["status"]
+                    .as_str()
+                    .is_some_and(is_over)
+            });
         }
         drop(processes);
         last
     };
     play(0);
-    shell.copy("fleet", "image");
-    shell.copy("air", "air-image");
+    shell.0.copy("fleet", "image");
+    shell.0.copy("air", "air-image");
     let last = play(1);
     std::fs::remove_dir_all(shell.0.join("air")).unwrap();
     if has_channel_image {
-        shell.copy("air-image", "air");
+        shell.0.copy("air-image", "air");
     }
     let _processes = start("image");
     let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
     assert!(run_of(&status) >= Some(last), "run {last} is played again");
     let line = format!("result image/station-0 --run {last} --json");
-    wait_until(|| shell.answer(&line)["status"] != "pending");
-    assert_ne!(shell.answer(&line)["status"], "aborted");
+    wait_until(|| shell.0.answer(&line)["status"] != "pending");
+    assert_ne!(shell.0.answer(&line)["status"], "aborted");
 }
 
 #[test]
@@ -261,7 +254,7 @@ impl<'a> Sharded<'a> {
 
     fn await_shards(&self) {
         let is_ready = |name| {
-            let status = self.shell.answer(&format!("steer {name} status --json"));
+            let status = self.shell.0.answer(&format!("steer {name} status --json"));
             status["held"] == true
                 && status["absent"][0].is_null()
                 && status["absent_shards"][0].is_null()
@@ -283,6 +276,7 @@ impl<'a> Sharded<'a> {
     fn outcome(&self, run: u64, shard: usize) -> Value {
         let rover = self.rovers[shard];
         self.shell
+            .0
             .answer(&format!("result fleet/station-{rover} --run {run} --json"))
     }
 }

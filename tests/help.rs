@@ -1,22 +1,17 @@
 //! The top-level help, and shell completions.
 
-use std::process::Command;
+mod common;
 
-fn stdout(args: &[&str]) -> String {
-    let program = env!("CARGO_BIN_EXE_quiet-mesh");
-    let output = Command::new(program).args(args).output().unwrap();
-    assert!(output.status.success());
-    String::from_utf8(output.stdout).unwrap()
-}
+use common::{Scratch, printed};
 
 #[test]
 fn help_lists_every_command_once_and_those_for_the_field_apart() {
-    let help = stdout(&["--help"]);
+    let help = printed(&Scratch::new(), "--help");
     let (field, testing) = help.split_once("For testing").unwrap();
     assert!(field.contains("\n  provision ") && field.contains("\n  submit "));
     assert!(testing.contains(":\n  demo ") && testing.contains("\n  channel "));
 
-    let script = stdout(&["completions", "fish"]);
+    let script = printed(&Scratch::new(), "completions fish");
     let commands: Vec<_> = (script.lines())
         .filter_map(|line| line.split_once("_needs_command\" -f -a \""))
         .filter_map(|(_, rest)| rest.split('"').next())
@@ -32,7 +27,7 @@ fn help_lists_every_command_once_and_those_for_the_field_apart() {
 #[test]
 fn completions_know_the_commands_and_their_options() {
     for shell in ["bash", "zsh", "fish"] {
-        let script = stdout(&["completions", shell]);
+        let script = printed(&Scratch::new(), &format!("completions {shell}"));
         assert!(
             script.contains("simulate") && script.contains("snaplen"),
             "{shell}"

@@ -117,6 +117,16 @@ class Camp:
         for rover in range(4):
             self.run(f"rekey fleet/station-{rover} --from next")
 
+    def catch_up(self, runs: int) -> None:
+        """Plays them, and waits for rover 0 to have the last one's outcome."""
+        self.play(runs)
+        self.report(self.last_run)
+
+    def recover_from_a_lost_log(self) -> None:
+        self.wipe_rover_0()
+        self.stations(0)
+        self.catch_up(2)
+
     def broker(self, settings: str = "allow_anonymous true") -> None:
         Path("broker.conf").write_text(f"user root\nlistener {PORT} {HOST}\n{settings}\n")
         self.start("broker", "-c broker.conf", "mosquitto")

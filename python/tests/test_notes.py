@@ -20,13 +20,6 @@ def notes(camp: Camp) -> Path:
     return folder
 
 
-def lose_the_log(camp: Camp) -> None:
-    camp.wipe_rover_0()
-    camp.stations(0)
-    camp.play(2)
-    camp.report(camp.last_run)
-
-
 def test_submit_heeds_the_database_of_an_earlier_python_client(camp: Camp, notes: Path) -> None:
     station, key = Station(ROVER), "pr\u00f8ve-\U0001faa8"
     with closing(sqlite3.connect(notes / "keys.sqlite")) as keys, keys:
@@ -36,7 +29,7 @@ def test_submit_heeds_the_database_of_an_earlier_python_client(camp: Camp, notes
     camp.play()
     station.call("/v1/inputs", {"add": 5, "key": key})
     camp.play()
-    lose_the_log(camp)
+    camp.recover_from_a_lost_log()
     camp.run(f"submit {ROVER} --add 5 --key {key} --timeout 0", code=None)
     camp.run(f"submit {ROVER} --add 10 --key new")
     assert camp.play()["sum"] == 15
@@ -58,7 +51,7 @@ def test_with_no_notes_submit_sends_a_key_only_to_a_log_that_has_all(
     camp.play()
     camp.run(f"submit {ROVER} --add 5 --key old")
     camp.play()
-    lose_the_log(camp)
+    camp.recover_from_a_lost_log()
     camp.run(f"submit {ROVER} --add 5 --key old", code=2)
     camp.run(f"submit {ROVER} --add 10")
     assert camp.play()["sum"] == 15
@@ -78,12 +71,11 @@ def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) 
     for key in keys[2:]:
         Station(ROVER).call("/v1/orders", {"text": key, "to": 1, "key": key})
         camp.run(f"order {ROVER} --withdraw --key {key}")
-    lose_the_log(camp)
+    camp.recover_from_a_lost_log()
     assert all("no last word" in order(key) for key in keys[::2])
     for code, key in enumerate(keys[1::2]):
         camp.run(f"order {ROVER} {key} --to 1 --key {key}", code=code)
-    camp.play(3)
-    camp.report(camp.last_run)
+    camp.catch_up(3)
     assert ["withdrawn" in order(key) for key in keys[::2]] == [False, True]
     inbox = json.loads(camp.run("inbox fleet/station-1 --json"))
     assert [(it["text"], it["given"]) for it in inbox] == [(key, given) for key in keys[:2]]
@@ -92,9 +84,7 @@ def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) 
 def test_a_correction_that_waits_for_its_station_stays_in_its_season(camp: Camp) -> None:
     camp.run(f"submit {ROVER} --add 40")
     camp.play(2)
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     camp.kill("0")
     station = Station(ROVER, 0.3)
     with pytest.raises(TimeoutError):
@@ -103,8 +93,7 @@ def test_a_correction_that_waits_for_its_station_stays_in_its_season(camp: Camp)
     camp.logged("submit", r"\S")
     camp.processes["submit"].send_signal(signal.SIGSTOP)
     camp.stations(0)
-    camp.play(4)
-    camp.report(camp.last_run)
+    camp.catch_up(4)
     camp.run(f"submit {ROVER} --add 100")
     camp.processes["submit"].send_signal(signal.SIGCONT)
     station.timeout = 150
@@ -143,13 +132,10 @@ def test_a_key_counts_once_however_often_it_is_repeated_at_a_restored_folder(
 
 def test_a_correction_that_waits_for_a_clock_is_of_the_season_that_lost_it(camp: Camp) -> None:
     camp.play()
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     camp.play(5)
     camp.run(f"submit {ROVER} --add 100")
-    camp.play()
-    camp.report(camp.last_run)
+    camp.catch_up(1)
     camp.kill("air")
     station = Station(ROVER, 0.3)
     until(lambda: station.call("/v1/status")["clock"] is None)
@@ -172,9 +158,7 @@ def test_a_correction_that_gave_up_on_its_station_stays_in_its_season(
 ) -> None:
     camp.run(f"submit {ROVER} --add 40")
     camp.play(2)
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     if is_paused:
         camp.processes["0"].send_signal(signal.SIGSTOP)
     else:
@@ -189,12 +173,10 @@ def test_a_correction_that_gave_up_on_its_station_stays_in_its_season(
         camp.stations()
     else:
         camp.stations(0)
-        camp.play(4)
-        camp.report(camp.last_run)
+        camp.catch_up(4)
         camp.kill("0")
         camp.stations(0)
-    camp.play(4)
-    camp.report(camp.last_run)
+    camp.catch_up(4)
     camp.run(f"submit {ROVER} --add 100")
     for client, key in [(station, "same"), (Station(ROVER, 0), "submit")]:
         with pytest.raises(Refused, match="season"):
@@ -236,7 +218,7 @@ def test_a_withdrawal_speaks_only_for_its_own_text(camp: Camp) -> None:
         station.call("/v1/orders", {"text": "ford", "key": key})
         camp.run(f"order {ROVER} --withdraw --key {key}")
     for _ in range(2):
-        lose_the_log(camp)
+        camp.recover_from_a_lost_log()
         camp.run(f"order {ROVER} camp --key a")
         with pytest.raises(TimeoutError):
             station.order("camp", key="b")
@@ -271,8 +253,7 @@ def test_a_lost_input_is_resent_though_another_client_has_noted_it_at_an_old_ima
     camp.kill("0")
     shutil.copytree(ROVER, "backup", ignore=shutil.ignore_patterns("*.sock"))
     camp.stations(0)
-    camp.play(12)
-    camp.report(camp.last_run)
+    camp.catch_up(12)
     add(first := Station(ROVER, 0), "python")
     add(Station(ROVER, 0), "new")
     camp.start("submit", f"submit {ROVER} --add 5 --key submit --wait")
@@ -296,9 +277,7 @@ def test_a_lost_input_is_resent_though_another_client_has_noted_it_at_an_old_ima
 
 def test_a_correction_that_waits_with_no_date_file_is_of_the_log_s_season(camp: Camp) -> None:
     camp.play()
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     camp.play(4)
     camp.run(f"submit {ROVER} --add 100")
     camp.kill("0")
@@ -308,8 +287,7 @@ def test_a_correction_that_waits_with_no_date_file_is_of_the_log_s_season(camp: 
     camp.start("submit", f"submit {ROVER} --add=-30 --key submit --timeout 150")
     camp.logged("submit", "trying again")
     camp.stations(0)
-    camp.play()
-    camp.report(camp.last_run)
+    camp.catch_up(1)
     with pytest.raises(TimeoutError):
         station.add(-3, key="python")
     assert (camp.processes["submit"].wait(150), camp.play()["sum"]) == (0, 67)

@@ -15,16 +15,12 @@ ROVER = "fleet/station-0"
 def play_the_season_s_last_run(camp: Camp) -> None:
     camp.run(f"submit {ROVER} --add 40")
     camp.play(2)
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
-    camp.play()
-    camp.report(camp.last_run)
+    camp.new_season(3)
+    camp.catch_up(1)
 
 
 def add_50_in_the_next_season(camp: Camp) -> None:
-    camp.play(3)
-    camp.report(camp.last_run)
+    camp.catch_up(3)
     camp.run(f"submit {ROVER} --add 50")
 
 
@@ -62,10 +58,7 @@ def test_a_key_that_is_resumed_from_its_receipt_counts_once_when_it_is_repeated_
     camp.play()
     receipt = Station(ROVER).call("/v1/inputs", {"add": 5, "key": "k"})["receipt"]
     camp.play()
-    camp.wipe_rover_0()
-    camp.stations(0)
-    camp.play(2)
-    camp.report(camp.last_run)
+    camp.recover_from_a_lost_log()
     for options in [f"--receipt {receipt} --timeout 0", "--timeout 0"]:
         camp.run(f"submit {ROVER} --add 5 --key k {options}", code=None)
     assert camp.play()["sum"] == 5

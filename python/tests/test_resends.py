@@ -106,8 +106,7 @@ def test_a_lost_reading_goes_over_no_later_one(
 
 def test_a_correction_that_got_busy_is_counted_later(camp: Camp, senders: Senders) -> None:
     restart(camp, loses_log=True)
-    camp.play(2)
-    camp.report(camp.last_run)
+    camp.catch_up(2)
     restart(camp, loses_log=False)
     correction = senders.attempt(lambda it: it.add(-36, key="fix"))
     assert correction() is None
@@ -121,9 +120,7 @@ def test_a_correction_that_got_busy_stays_in_its_season(camp: Camp, senders: Sen
     assert none_refused in camp.run(f"status {ROVER} --metrics")
     until(lambda: correction() or none_refused not in camp.run(f"status {ROVER} --metrics"))
     camp.kill("0")
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     camp.play(4)
     camp.stations(0)
     camp.run(f"submit {ROVER} --add 50")
@@ -140,14 +137,11 @@ def test_one_submit_keeps_its_date_while_it_tries_again(camp: Camp) -> None:
     until(lambda: none_refused not in camp.run(f"status {ROVER} --metrics"))
     camp.processes["submit"].send_signal(signal.SIGSTOP)
     camp.kill("0")
-    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
-    for it in range(4):
-        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.new_season(3)
     camp.play(4)
     camp.stations(0)
     camp.run(f"submit {ROVER} --add 50")
-    camp.play(2)
-    camp.report(camp.last_run)
+    camp.catch_up(2)
     camp.processes["submit"].send_signal(signal.SIGCONT)
     assert camp.processes["submit"].wait(150) > 0 and camp.play()["sum"] == 50
 
@@ -155,8 +149,7 @@ def test_one_submit_keeps_its_date_while_it_tries_again(camp: Camp) -> None:
 def recover_from_a_lost_log(camp: Camp) -> None:
     camp.play()
     restart(camp, loses_log=True)
-    camp.play(2)
-    camp.report(camp.last_run)
+    camp.catch_up(2)
 
 
 def test_the_clients_share_their_notes_of_what_was_taken_and_refused(camp: Camp) -> None:

@@ -77,6 +77,17 @@ impl Scratch {
         std::fs::write(self.join(file), text).unwrap();
     }
 
+    pub fn copy(&self, from: &str, to: &str) {
+        let mut cp = Command::new("cp");
+        let status = cp.args(["-a", from, to]).current_dir(&**self).status();
+        assert!(status.unwrap().success());
+    }
+
+    /// The JSON that `line` prints, whether or not it succeeds.
+    pub fn answer(&self, line: &str) -> Value {
+        serde_json::from_slice(&run(self, line).stdout).unwrap_or_default()
+    }
+
     #[track_caller]
     pub fn refuses(&self, line: &str, words: &str) {
         assert_refused(self, line, words);

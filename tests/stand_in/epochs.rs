@@ -43,16 +43,7 @@ impl Kept {
 
     /// Announces an epoch, and returns its first run.
     fn announce(&mut self, changes: &str) -> usize {
-        // The clock stands while the launcher does, at the end of the run.
-        self.launcher.signal(Signal::STOP);
-        let first_run = self.played() + 8;
-        let out = format!("epoch-{first_run}");
-        let after = format!("--after {} --first-run {first_run}", self.latest);
-        let provision = format!("provision mesh --out {out} {after} --over-the-air {changes}");
-        printed(&self.bench, &provision);
-        let rekey = format!("rekey out/fleet/station-0 --from {out}/announcement --catch-up");
-        printed(&self.bench, &rekey);
-        self.launcher.signal(Signal::CONT);
+        let (out, first_run) = (self.launcher).announce(&self.bench, &self.latest, changes, 0);
         self.latest = out;
         first_run
     }
@@ -137,8 +128,8 @@ fn a_rover_that_the_cluster_does_not_run_owes_it_no_outcome() {
     assert!(!kept.check().1.as_array().unwrap().contains(&id.into()));
 }
 
-#[test]
-fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class() {
+/// Rover 3 was down as an epoch of another class began. Returns its first run.
+fn back_from_another_class() -> (Kept, usize) {
     let mut kept = Kept::start();
     printed(&kept.bench, "fault out crash 3");
     kept.bench.change(r#"["census"]"#, r#"["census", "mean"]"#);
@@ -146,6 +137,12 @@ fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class(
     kept.play_past(first_run + 1);
     printed(&kept.bench, "fault out heal");
     kept.play_past(kept.played() + 3);
+    (kept, first_run)
+}
+
+#[test]
+fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class() {
+    let (kept, _) = back_from_another_class();
     let count = || json(&kept.bench, "result out/fleet/station-0")["result"]["count"].clone();
     // The channel refuses it, but it overhears the beacon.
     wait_until(|| count() == 8);
@@ -153,16 +150,9 @@ fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class(
 
 #[test]
 fn a_refused_rover_owes_no_outcome_of_the_runs_that_it_was_down_for() {
-    let mut kept = Kept::start();
-    printed(&kept.bench, "fault out crash 3");
-    kept.bench.change(r#"["census"]"#, r#"["census", "mean"]"#);
-    let first_run = kept.announce("--share-air");
-    kept.play_past(first_run + 1);
-    printed(&kept.bench, "fault out heal");
-    kept.play_past(kept.played() + 3);
+    let (kept, first_run) = back_from_another_class();
     kept.launcher.end(Signal::INT);
-    let report = crate::common::run(&kept.bench, "check out --json").stdout;
-    let report: Value = serde_json::from_slice(&report).unwrap();
+    let report = kept.bench.answer("check out --json");
     let mut breaches = report["breaches"].as_array().unwrap().iter();
     let is_blamed = breaches.any(|it| it["run"].as_u64() < Some(first_run as u64));
     assert!(!is_blamed, "blamed for a run in which it was down");

@@ -237,22 +237,9 @@ fn a_record_that_spans_epochs_with_other_lengths_of_run_passes() {
     let radios = ["\"reference\"", "\"802.15.4\""];
     for epoch in [1, 2] {
         bench.change(radios[(epoch + 1) % 2], radios[epoch % 2]);
-        // The clock stands while the launcher does, at the end of the run.
-        launcher.signal(Signal::STOP);
-        let first_run = bench.lines("out", "joined").len() + 8;
-        let after = format!("--after {before} --first-run {first_run}");
-        printed(
-            &bench,
-            &format!("provision mesh --out epoch-{epoch} {after} --over-the-air"),
-        );
-        let announcement = format!("--from epoch-{epoch}/announcement");
-        printed(
-            &bench,
-            &format!("rekey out/fleet/station-0 {announcement} --catch-up"),
-        );
-        launcher.signal(Signal::CONT);
+        let (out, first_run) = launcher.announce(&bench, &before, "", 0);
         wait_until(|| bench.lines("out", "joined").len() > first_run + 1);
-        before = format!("epoch-{epoch}");
+        before = out;
     }
     launcher.end(Signal::INT);
     let outcomes = bench.lines("out", "outcome");
@@ -284,24 +271,8 @@ fn after_an_epoch_with_another_fence_rovers_are_owed_what_that_fence_can_give() 
         )
     };
     wait_until(|| !owed("out").is_empty());
-    launcher.signal(Signal::STOP);
-    let first_run = owed("out").len() + 8;
-    let after = format!("--after out/fleet --first-run {first_run} --over-the-air");
-    printed(
-        &bench,
-        &format!(
-            "provision mesh --out epoch {after} --retire {}",
-            near.join(",")
-        ),
-    );
-    printed(
-        &bench,
-        &format!(
-            "rekey out/fleet/station-{} --from epoch/announcement --catch-up",
-            far[0].id
-        ),
-    );
-    launcher.signal(Signal::CONT);
+    let retire = format!("--retire {}", near.join(","));
+    let (_, first_run) = launcher.announce(&bench, "out/fleet", &retire, far[0].id);
     wait_until(|| owed("out").len() > first_run + 1);
     launcher.end(Signal::INT);
     bench.set_faults(&format!("0,,crash,{}", near.join(" ")));

@@ -5,6 +5,7 @@ use std::process::{Command, ExitStatus, Stdio};
 pub use quiet_mesh_testing::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::common::printed;
 use crate::common::process::Process;
 use crate::workbench::Workbench;
 
@@ -24,6 +25,28 @@ impl Running {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0.0), signal).unwrap();
+    }
+
+    /// Makes an epoch `after` that one with these `changes`, and gives it to station `via`. Returns its folder
+    /// and its first run.
+    pub fn announce(
+        &self,
+        bench: &Workbench,
+        after: &str,
+        changes: &str,
+        via: u16,
+    ) -> (String, usize) {
+        // The clock stands while the launcher does, at the end of the run.
+        self.signal(Signal::STOP);
+        let first_run = bench.lines("out", "joined").len() + 8;
+        let out = format!("epoch-{first_run}");
+        let after = format!("--after {after} --first-run {first_run}");
+        let provision = format!("provision mesh --out {out} {after} --over-the-air {changes}");
+        printed(bench, provision.trim_end());
+        let rekey = format!("rekey out/fleet/station-{via} --from {out}/announcement --catch-up");
+        printed(bench, &rekey);
+        self.signal(Signal::CONT);
+        (out, first_run)
     }
 
     pub fn end(mut self, signal: Signal) -> ExitStatus {

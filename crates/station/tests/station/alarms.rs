@@ -41,11 +41,7 @@ fn a_run_that_the_disk_aborts_says_so() {
 fn a_relay_that_is_unheard_twice_raises_an_alarm_through_restarts() {
     let scenario = canyon(4);
     let mut site = Site::provision(&quiet_mesh_testbed::roster_of(&scenario).unwrap());
-    site.air = Some(Air::over(
-        scenario.mesh(),
-        &site.path("air"),
-        Clock::Virtual,
-    ));
+    site.start_air_over(&scenario, Clock::Virtual);
     site.start_stations(site.roster.ids());
     site.play_through(0);
     let guard = scenario

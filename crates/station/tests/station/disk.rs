@@ -343,7 +343,7 @@ fn a_slow_card_has_no_key_of_a_run_that_has_ended() {
         keys(),
         std::time::Duration::from_nanos(site.timing().save_ns() / 2),
     );
-    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), Clock::Real));
+    site.start_air_over(&scenario, Clock::Real);
     site.start_on(
         0,
         volume(

@@ -82,7 +82,14 @@ impl Air {
         Air::over(mesh, dir, clock)
     }
 
-    pub fn over(mesh: Mesh, dir: &Path, clock: Clock) -> Self {
+    /// Has the next channel in `dir` begin at `time`.
+    pub fn resume_at(dir: &Path, time: Time) {
+        let mark = serde_json::json!({"version": 1, "resume_at": time});
+        std::fs::create_dir_all(dir).unwrap();
+        std::fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
+    }
+
+    fn over(mesh: Mesh, dir: &Path, clock: Clock) -> Self {
         let mut config = Config::new(mesh, dir);
         (config.hold, config.patience, config.clock) = (true, LONG, clock);
         config.tap.tap = TapFormat::Csv;
@@ -168,10 +175,12 @@ impl Site {
     /// Starts a channel that has played through `run`.
     pub fn start_air_after(&mut self, run: Run) {
         let slot = self.timing().slots_per_run;
-        let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run, slot }});
-        std::fs::create_dir_all(self.path("air")).unwrap();
-        std::fs::write(self.path("air/clock.json"), mark.to_string()).unwrap();
+        Air::resume_at(&self.path("air"), Time::At { run, slot });
         self.start_air(Clock::Virtual);
+    }
+
+    pub fn start_air_over(&mut self, scenario: &Scenario, clock: Clock) {
+        self.air = Some(Air::over(scenario.mesh(), &self.path("air"), clock));
     }
 
     pub fn open(&self, folder: &Folder) -> anyhow::Result<Daemon> {

@@ -27,7 +27,7 @@ fn scenario() -> Scenario {
 /// The fleet of [`scenario`], on the ground as it really is.
 fn start(ground: &Scenario) -> Site {
     let mut site = Site::provision(&roster_of(&scenario()).unwrap());
-    site.air = Some(Air::over(ground.mesh(), &site.path("air"), Clock::Virtual));
+    site.start_air_over(ground, Clock::Virtual);
     site.start_stations(site.roster.clone().ids());
     site
 }

@@ -88,14 +88,8 @@ fn fenced() -> (Roster, StationId) {
 fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
     let _ = fs::remove_dir_all(site.path("air"));
     // A relay that has kept its disk follows no clock from before its last save, as the run started.
-    let mark = serde_json::json!({"version": 1, "resume_at": Time::At { run: 0, slot: 0 }});
-    fs::create_dir(site.path("air")).unwrap();
-    fs::write(site.path("air/clock.json"), mark.to_string()).unwrap();
-    site.air = Some(Air::over(
-        scenario.mesh(),
-        &site.path("air"),
-        Clock::Virtual,
-    ));
+    Air::resume_at(&site.path("air"), Time::At { run: 0, slot: 0 });
+    site.start_air_over(scenario, Clock::Virtual);
     site.start_stations(scenario.ids_of(Role::Relay));
     let timing = site.timing();
     let kind = |&slot: &u64| timing.block_at(slot).unwrap().kind;

@@ -100,7 +100,7 @@ impl Fenced {
         let stall = Arc::<Stall>::default();
         let catalog = Catalog::default().with(Slow(stall.clone()));
         scenario.impairments.shadowing = 0.1;
-        site.air = Some(Air::over(scenario.mesh(), &site.path("air"), clock));
+        site.start_air_over(&scenario, clock);
         let line = line(&site, "line", Frames::InTime);
         for id in site.roster.clone().ids() {
             let address = match clock == Clock::Virtual && scenario.rovers().contains(&id) {

@@ -21,16 +21,20 @@ fn stall(clock: Clock) -> (Site, UnixStream) {
     (site, line)
 }
 
+fn tell_that_run_1_has_started(line: &mut UnixStream) {
+    messages(line, 1, true).expect("the station asks for the time");
+    let now = Time::At { run: 1, slot: 0 };
+    let backlog = encoded(&[ToStation::Time(now), ToStation::Now(now)]);
+    line.write_all(&backlog).unwrap();
+}
+
 #[test]
 fn an_order_is_dated_by_a_fresh_reading() {
     let (site, mut line) = stall(Clock::Virtual);
     let client = site.client(0);
     scope(|scope| {
         let order = scope.spawn(|| client.order(&NewOrder::new("stop", None)));
-        messages(&mut line, 1, true).expect("the station asks for the time");
-        let now = Time::At { run: 1, slot: 0 };
-        let backlog = encoded(&[ToStation::Time(now), ToStation::Now(now)]);
-        line.write_all(&backlog).unwrap();
+        tell_that_run_1_has_started(&mut line);
         assert_eq!(order.join().unwrap().unwrap().given, Some(2));
     });
 }
@@ -41,10 +45,7 @@ fn an_input_is_told_no_first_run_that_has_started() {
     let (site, mut line) = stall(Clock::Virtual);
     scope(|scope| {
         let first_run = scope.spawn(|| site.add(0, 1, "a"));
-        messages(&mut line, 1, true).expect("the station asks for the time");
-        let now = Time::At { run: 1, slot: 0 };
-        let backlog = encoded(&[ToStation::Time(now), ToStation::Now(now)]);
-        line.write_all(&backlog).unwrap();
+        tell_that_run_1_has_started(&mut line);
         assert_eq!(first_run.join().unwrap(), 2);
     });
 }

@@ -34,9 +34,7 @@ pub fn mislead(site: &Site, first: Run, last: Run) {
 
 /// A new channel in `dir`, which is held at `time`.
 pub fn air_from(dir: &Path, time: Time, clock: Clock) -> Air {
-    let mark = serde_json::json!({"version": 1, "resume_at": time});
-    fs::create_dir(dir).unwrap();
-    fs::write(dir.join("clock.json"), mark.to_string()).unwrap();
+    Air::resume_at(dir, time);
     Air::start(dir, 4, clock)
 }
 

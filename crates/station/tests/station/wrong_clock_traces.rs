@@ -27,6 +27,21 @@ fn linked_site() -> Site {
     site
 }
 
+/// Has rover 3 take the first sending of a delivery on a wrong clock, and stops it.
+fn sent_on_a_wrong_clock(site: &mut Site) -> Delivery {
+    let _air = wrong_air(site, 400, None);
+    let mut delivery = Delivery::new(Submission::add(7));
+    (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+    site.stop(3);
+    delivery
+}
+
+fn roll_back(site: &mut Site) {
+    site.stop(3);
+    site.folder(3).roll_back(&site.path("backup")).unwrap();
+    site.start_stations([3]);
+}
+
 fn back_up(site: &Site) {
     site.folder(3).back_up(&site.path("backup")).unwrap();
 }
@@ -48,11 +63,7 @@ fn a_second_wrong_reading_does_not_prove_the_first() {
 fn an_input_whose_store_is_lost_after_a_return_to_another_wrong_time_is_lost() {
     for second in [200, 20] {
         let mut site = counted_site();
-        let air = wrong_air(&mut site, 400, None);
-        let mut delivery = Delivery::new(Submission::add(7));
-        (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
-        site.stop(3);
-        drop(air);
+        let mut delivery = sent_on_a_wrong_clock(&mut site);
         let air = wrong_air(&mut site, second, None);
         site.stop(3);
         drop(air);
@@ -156,9 +167,7 @@ fn a_store_from_a_leap_with_no_restart_that_is_put_back_counts_nothing_twice() {
     back_up(&site);
     site.start_stations([3]);
     site.play_through(6);
-    site.stop(3);
-    site.folder(3).roll_back(&site.path("backup")).unwrap();
-    site.start_stations([3]);
+    roll_back(&mut site);
     site.play_through(8);
     assert_eq!([6, 8].map(|run| site.census(0, run)), [(4, 12); 2]);
 }
@@ -176,9 +185,7 @@ fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
     site.start_stations([3]);
     site.client(3).withdraw(id).unwrap();
     site.play_through(4);
-    site.stop(3);
-    site.folder(3).roll_back(&site.path("backup")).unwrap();
-    site.start_stations([3]);
+    roll_back(&mut site);
     site.play_through(8);
     assert_eq!(site.client(1).inbox(0).unwrap(), []);
     assert_eq!(site.order_status(3, id), OrderStatus::Withdrawn);
@@ -197,9 +204,7 @@ fn an_input_with_no_answer_on_a_wrong_clock_counts_once_though_the_disk_is_lost(
             false => fs::remove_file(site.folder(3).store()).unwrap(),
         }
         site.start_stations([3]);
-        let mut input = Submission::add(7);
-        input.key = Some("b".into());
-        let mut delivery = Delivery::new(input);
+        let mut delivery = Delivery::new(Submission::add(7).key("b"));
         delivery.unanswered(901);
         for run in 4..9 {
             let step = site.client(3).advance(&mut delivery, Duration::ZERO);
@@ -333,11 +338,7 @@ fn a_wrong_clock_neither_ages_an_order_nor_calls_one_too_late() {
 #[test]
 fn a_delivery_from_a_wrong_clock_is_counted_after_a_lost_log() {
     let mut site = counted_site();
-    let air = wrong_air(&mut site, 400, None);
-    let mut delivery = Delivery::new(Submission::add(7));
-    (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
-    site.stop(3);
-    drop(air);
+    let mut delivery = sent_on_a_wrong_clock(&mut site);
     fs::remove_file(site.folder(3).store()).unwrap();
     fs::remove_file(site.file(3, "identity/own-entry")).unwrap();
     site.start_stations([3]);

@@ -355,16 +355,22 @@ fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
     assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
 }
 
-#[test]
-fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_catch_up() {
+/// Its stations have been told the time since, and have gone.
+fn dead_for_900_s() -> (Site, Running) {
     let config = real_config();
     let (channel, stations) = Running::with_stations(&config);
     stations[0].first_told(at(0, 1));
     drop(channel);
     age_anchor(&config.dir, 900);
-    let mut channel = Running::start(&config);
+    let channel = Running::start(&config);
     stations[0].first_told(deadline(500));
     drop(stations);
+    (config, channel)
+}
+
+#[test]
+fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_catch_up() {
+    let (config, mut channel) = dead_for_900_s();
     let new = with_period(toy_fleet(), 2, 2);
     let stations = all_of(&new, &config);
     channel.await_stations(&everyone());
@@ -373,14 +379,7 @@ fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_c
 
 #[test]
 fn a_clock_that_was_moved_up_for_one_period_starts_the_next_no_sooner_than_it_is_due() {
-    let config = real_config();
-    let (channel, stations) = Running::with_stations(&config);
-    stations[0].first_told(at(0, 1));
-    drop(channel);
-    age_anchor(&config.dir, 900);
-    let mut channel = Running::start(&config);
-    stations[0].first_told(deadline(500));
-    drop(stations);
+    let (config, mut channel) = dead_for_900_s();
     let (started, long) = (Instant::now(), with_period(toy_fleet(), 6, 2));
     let start = |fleet| all_of(&fleet, &config);
     let stations = start(long.clone());
