@@ -120,6 +120,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_move_is_repeated_in_announcements_…` | **Looser.** The long announcement must be 250 bytes longer, where it was 300. A thin fence's move has fewer relays to state | It is 294 longer |
 | `a_theft_takes_force_once_the_only_station_that_has_it_is_back` | **Looser.** A theft that a relay brings back may be one run late. It was in three tries of ten on the last build, which is a known issue | A rover's must still be on time |
 | `test_an_order_gets_a_last_word_at_hardware_that_is_shut_out` | The sender is cut off for four runs, where the addressee was dead. With one of four dead and one replaced, no run could commit the change | The same assertions |
+| `search/tests/chain`: `no_run_is_lost_to_changes_in_a_row`, `a_theft_waits_for_no_change`, `a_theft_overtakes_a_planned_season`, and the bug planted in `chain::in_force` | Removed. In `no_run_is_lost_to_rovers_in_crates` an epoch now reaches every machine that is on after one run | They checked how announcements took turns by the clock, in `Chain::earliest_start_ns` and `in_force`, which no station or command called. `search/tests/changes.rs` and `tests/epochs/stolen.rs` play changes in a row and thefts on the real code. The case that stays still fails with each of its two broken rules |
 
 ## The second reading
 
