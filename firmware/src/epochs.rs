@@ -46,6 +46,7 @@ pub(crate) struct Papers {
     rest: u8,
     table_history: TableHistory,
     timetable: Vec<u8>,
+    reports: usize,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -55,6 +56,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
     let papers = Papers {
         table_history: outfit.table_history,
         timetable: Stated::to_bytes(outfit.charter.class.stated),
+        reports: outfit.charter.class.reports,
         charter: outfit.charter,
         terrain: Some(outfit.terrain),
         announcement: outfit.announcement,
@@ -113,12 +115,13 @@ impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
         let mut bytes = bytes.ok_or("an epoch is lost")?;
-        bytes.reserve_exact(6);
-        bytes.extend([0; 6]);
+        bytes.reserve_exact(7);
+        bytes.extend([0; 7]);
         let mut papers: Papers = postcard::from_bytes(&bytes)?;
         // Earlier releases stated no period, but kept it in the link.
         let period = Stated::period(self.link.start.period_ns / 1_000_000_000);
         papers.charter.class.stated = Stated::from_bytes(&papers.timetable)?.or(Some(period));
+        papers.charter.class.reports = papers.reports;
         Ok(papers)
     }
 }
@@ -176,6 +179,7 @@ impl Identity {
             rest: trailer.rest,
             table_history: trailer.table_history,
             timetable: trailer.timetable,
+            reports: trailer.reports,
         };
         // A rival's papers may be in the place of the new ones.
         if self.held.len() > 1 {

@@ -25,6 +25,7 @@ mod fleet;
 pub mod layout;
 mod node;
 mod rekey;
+pub mod reports;
 mod schedule;
 mod snapshot;
 mod storage;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 /// The folders of one layer are joined by `+`.
 const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence/geometry fence/frames fleet+fence/timetable crypto \
-    schedule+fence/access rekey snapshot storage carrier fence/transport account node change";
+    schedule+fence/access reports rekey snapshot storage carrier fence/transport account node change";
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     (text.split(|it: char| !it.is_alphanumeric() && it != '_')).filter(|it| !it.is_empty())

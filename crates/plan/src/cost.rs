@@ -155,7 +155,8 @@ impl StationCost {
     ) -> Self {
         let mut used = RadioUse::default();
         duties.iter().for_each(|it| used += it.radio);
-        let (air_seconds, cycle_seconds) = (timing.air_seconds(), timing.period_ns as f64 / 1e9);
+        let (air_seconds, cycle_seconds) =
+            (timing.planned_seconds(), timing.period_ns as f64 / 1e9);
         let [transmit_seconds, listen_seconds, full_power_seconds] =
             [used.transmit, used.listen, used.full_power].map(|it| used.share(it) * air_seconds);
         let idle_seconds = air_seconds - transmit_seconds - listen_seconds;

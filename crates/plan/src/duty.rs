@@ -60,7 +60,7 @@ impl Metered {
             });
             to_ns / from_ns
         };
-        let slower = other.air_seconds() / self.timing.air_seconds();
+        let slower = other.planned_seconds() / self.timing.planned_seconds();
         let mut duties = self.duties.clone();
         for (duty, station) in duties.iter_mut().zip(&fleet.stations) {
             duty.radio = RadioUse::default();

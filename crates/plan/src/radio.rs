@@ -89,7 +89,7 @@ impl DutyLimit {
             most(|it| it.radio.transmit.as_secs_f64()),
             most(|it| it.radio.planned.as_secs_f64()),
         ];
-        let seconds = sent / planned.max(1e-9) * timing.air_seconds();
+        let seconds = sent / planned.max(1e-9) * timing.planned_seconds();
         let runs = (HOUR_S * 1e9 / timing.period_ns as f64).ceil();
         let duty = (runs * seconds / HOUR_S).min(1.0);
         // In percent, it is the mean power in milliwatts.
@@ -147,7 +147,7 @@ mod tests {
             class.period_s = period_s;
             let timing = Timing::of(&class);
             let percent = DutyLimit::of(Band::Mhz868, 14.0, &[&duty], &timing).value;
-            let told = percent * 36.0 / timing.air_seconds();
+            let told = percent * 36.0 / timing.planned_seconds();
             assert!((told - runs).abs() < 1e-6, "{told} runs of {period_s} s");
         }
     }
@@ -167,7 +167,7 @@ mod tests {
         assert!(kept(high, 9.0, 0.9, 1_000) && !kept(high, 10.0, 0.9, 1_000));
         assert!(kept(high, 20.0, 0.19, 1) && !kept(high, 20.0, 0.21, 1));
         assert!(kept(high, 12.0, 0.1, 9) && !kept(high, 12.0, 0.1, 11));
-        let most = 0.01 * 600.0 / timing.air_seconds();
+        let most = 0.01 * 600.0 / timing.planned_seconds();
         assert!(kept(low, 14.0, 0.99 * most, 1_000) && !kept(low, 14.0, 1.01 * most, 1_000));
     }
 }

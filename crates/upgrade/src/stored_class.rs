@@ -8,19 +8,32 @@ struct Stored {
     #[serde(flatten)]
     keys: Class,
     timetable: Option<Stated>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reports: Option<usize>,
 }
 
 /// Writes it.
 pub fn serialize<S: Serializer>(class: &Class, to: S) -> Result<S::Ok, S::Error> {
     let (keys, timetable) = (class.clone(), class.stated);
-    Stored { keys, timetable }.serialize(to)
+    let reports = Some(class.reports).filter(|&it| it > 0);
+    Stored {
+        keys,
+        timetable,
+        reports,
+    }
+    .serialize(to)
 }
 
 /// Reads it.
 pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Class, D::Error> {
-    let Stored { keys, timetable } = Stored::deserialize(from)?;
+    let Stored {
+        keys,
+        timetable,
+        reports,
+    } = Stored::deserialize(from)?;
     Ok(Class {
         stated: timetable,
+        reports: reports.unwrap_or(0),
         ..keys
     })
 }

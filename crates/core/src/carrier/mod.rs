@@ -10,6 +10,7 @@ use core::ops::Range;
 
 use crate::chain::{Disk, Header, Named};
 use crate::fence::{Index, LinkEstimates};
+use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, StationId};
@@ -87,6 +88,14 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;
+
+    /// See [`Node::offer_report`](crate::Node::offer_report).
+    fn offer_report(&mut self, _offer: Offer) {}
+
+    /// What the window of the run that has ended brought.
+    fn take_window(&mut self) -> Option<Heard> {
+        None
+    }
 
     /// A block begins at `slot`, before the cutoff slot.
     fn advance(&mut self, slot: Slot);

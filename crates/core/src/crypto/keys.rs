@@ -405,6 +405,15 @@ impl Keys {
         }
     }
 
+    /// Only rovers have it.
+    pub(crate) fn window_key(&self) -> Option<Key> {
+        Some(
+            self.seal_key()?
+                .derive(b"window")
+                .derive(&self.row_key(false)?.0),
+        )
+    }
+
     pub(crate) fn sync_key(&self) -> Key {
         self.of_run(&self.schedule, b"sync words")
     }

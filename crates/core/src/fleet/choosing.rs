@@ -41,7 +41,10 @@ impl Class {
     pub(super) fn expand(&self) -> Option<(Timing, Option<Timetable>)> {
         let (period_s, choices) = self.choose();
         let timetable = match (self.shape(), choices.fence) {
-            (Some(shape), Some(it)) => Some(self.expand_fence(shape, it)?),
+            (Some(shape), Some(it)) => Some(
+                self.expand_fence(shape, it)?
+                    .with_window(self.window(shape)?),
+            ),
             (None, None) => None,
             _ => return None,
         };
@@ -90,7 +93,9 @@ impl Class {
 
     fn choose_on(&self, shape: Shape) -> (u64, Choices) {
         let (wanted, sync_ms) = (Load::of(self), self.save_ms);
-        let run_ns = |it: &Timetable, save_ms| it.air_ns() + saves(it) * save_ms * NS_IN_A_MS;
+        let window_ns = self.window(shape).flatten().map_or(0, |it| it.air_ns());
+        let run_ns =
+            |it: &Timetable, save_ms| it.air_ns() + window_ns + saves(it) * save_ms * NS_IN_A_MS;
         let mut chosen = FenceChoices {
             shares_blobs: wanted.shares_blobs,
             ..FenceChoices::default()
@@ -98,8 +103,9 @@ impl Class {
         let mut timetable = self.quickest(shape, chosen);
         let period_s = self.period_for(run_ns(&timetable, sync_ms));
         let period_ns = period_s * NS_IN_A_SECOND;
-        let left_ms =
-            |it: &Timetable| period_ns.saturating_sub(it.air_ns()) / saves(it) / NS_IN_A_MS;
+        let left_ms = |it: &Timetable| {
+            period_ns.saturating_sub(it.air_ns() + window_ns) / saves(it) / NS_IN_A_MS
+        };
         // Only a period that was stated can be too short. Its saves share what these leave.
         let cuts: [fn(&mut FenceChoices); 2] =
             [|it| it.lacks_salts = true, |it| it.shares_blobs = false];
@@ -166,6 +172,15 @@ impl Class {
     fn quickest(&self, shape: Shape, choices: FenceChoices) -> Timetable {
         let fitted = on_least_radio(self.load(choices), |load| Timetable::new(shape, load));
         fitted.expect("every class fits the reference radio's frames")
+    }
+
+    /// Any window for reports. None if no frame would do for it.
+    fn window(&self, shape: Shape) -> Option<Option<Timetable>> {
+        if self.reports == 0 {
+            return Some(None);
+        }
+        let load = Load::of(self).of_window(self.report_row_len());
+        on_least_radio(load, |load| Timetable::of_window(shape, load)).map(Some)
     }
 
     fn expand_fence(&self, shape: Shape, it: FenceChoices) -> Option<Timetable> {

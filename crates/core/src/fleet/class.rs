@@ -140,6 +140,10 @@ pub struct Class {
     /// What a roster has fixed. It is saved apart, since a class's bytes cannot grow.
     #[serde(skip)]
     pub stated: Option<Stated>,
+    /// The bytes of records that each rover has in a fence's window for reports, or 0 for no window. It is saved
+    /// apart too.
+    #[serde(skip)]
+    pub reports: usize,
 }
 
 impl Class {
@@ -162,6 +166,7 @@ impl Class {
             save_ms: usual_save_ms(),
             fence: None,
             stated: None,
+            reports: 0,
         }
     }
 

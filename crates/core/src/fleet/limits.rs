@@ -1,5 +1,6 @@
 //! The limits of a class.
 
+use super::lengths::reports::REPORT_BYTES;
 use crate::algorithms::MAX_ORDER_BYTES;
 use crate::fence::timetable::Timetable;
 use crate::{Class, MAX_FIELDS, MAX_STATIONS, ScheduleKind, Timing};
@@ -43,6 +44,8 @@ impl Class {
         let (orders, widest) = (MAX_ORDER_BYTES.into(), 32 * MAX_FIELDS as u64);
         let relays = self.fence.map_or(0, |fence| fence.shape.stations as u64);
         let has_cells = self.schedule == ScheduleKind::Cells;
+        let [fewest, most] = REPORT_BYTES.map(|it| it as u64);
+        let fewest = fewest.min(fewest * self.reports as u64);
         let limits = [
             ("stations", self.stations as u64, 1, roster),
             ("max_diameter", self.max_diameter as u64, 1, roster),
@@ -51,6 +54,7 @@ impl Class {
             ("min_cut", self.min_cut as u64, 1, degree),
             ("laps", self.laps.unwrap_or(64), 64, 1_000_000),
             ("order_bytes", self.order_bytes as u64, 0, orders),
+            ("reports", self.reports as u64, fewest, most),
             ("period_s", self.period_s, 1, 31 * 86_400),
             ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
             ("overhead_us", self.radio.overhead_us, 0, 1_000_000),

@@ -77,7 +77,7 @@ impl Timing {
     }
 
     fn fenced(class: &Class, timetable: &Timetable, save_ms: u64) -> Self {
-        let phases = Vec::from_iter(timetable.blocks().iter().map(|it| {
+        let phases = Vec::from_iter(timetable.with_window_blocks().map(|it| {
             let (slots, len) = (it.slots as Slot, it.frame_len());
             let (block_slots, frame_len, slot_ns) = match it.stage {
                 PhaseKind::Silence => (1, 0, save_ms * 1_000_000),
@@ -97,8 +97,16 @@ impl Timing {
         }));
         let on_air = || phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = phases.iter().map(Phase::slots).sum();
-        let last = timetable.blocks().last().map(|it| it.first_slot);
-        assert_eq!(last, Some(slots_per_run - 1), "both count slots alike");
+        let last = timetable
+            .window()
+            .map_or(timetable, |it| it)
+            .blocks()
+            .last();
+        assert_eq!(
+            last.map(|it| it.first_slot),
+            Some(slots_per_run - 1),
+            "both count slots alike"
+        );
         Timing {
             stations: class.stations,
             frame_len: on_air().map(|it| it.frame_len).fold(0, usize::max),
@@ -282,8 +290,26 @@ impl Timing {
         slot.min(self.slots_per_run)
     }
 
-    /// The time in a run in which any station may transmit.
+    /// The slots of the window for reports: from the second roll call to the last silence.
+    pub fn window(&self) -> Option<Range<Slot>> {
+        let blocks = self.timetable.as_ref()?.0.iter().map(|it| it.block);
+        let first = blocks.filter(|it| it.kind == PhaseKind::RollCall).nth(1)?;
+        Some(first.first_slot..self.cutoff_slot)
+    }
+
+    /// How long that lasts.
+    pub fn window_seconds(&self) -> f64 {
+        let ns = |it: Range<Slot>| self.ns_at(it.end) - self.ns_at(it.start);
+        self.window().map_or(0, ns) as f64 / 1e9
+    }
+
+    /// The time in a run in which any station may transmit, beside any window for reports.
     pub fn air_seconds(&self) -> f64 {
+        self.planned_seconds() - self.window_seconds()
+    }
+
+    /// The two together.
+    pub fn planned_seconds(&self) -> f64 {
         let on_air = self.phases().filter(|it| it.kind != PhaseKind::Silence);
         on_air.map(|phase| phase.ns()).sum::<u64>() as f64 / 1e9
     }

@@ -40,6 +40,14 @@ impl Node {
         (self.carrier.iter_mut()).for_each(|it| it.take_fix(fix, error_m));
     }
 
+    /// Gives a rover what to send in each window for reports, until the next `offer` or epoch. An
+    /// [`Event::Window`](crate::Event::Window) follows each.
+    pub fn offer_report(&mut self, offer: crate::reports::Offer) {
+        if let Some(carrier) = &mut self.carrier {
+            carrier.offer_report(offer);
+        }
+    }
+
     /// Does part of the work of a later plan. It changes none, so only a slow processor need call it.
     pub fn prepare(&mut self) {
         self.carrier.iter_mut().for_each(|it| it.prepare());

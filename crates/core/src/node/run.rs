@@ -111,6 +111,9 @@ impl Node {
             (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
         }
         carrier.end_run();
+        if !crate::basics::IS_SMALL {
+            (self.events).extend(carrier.take_window().map(|it| Event::Window(it.into())));
+        }
         self.account.saver.recall(carrier.take_recalls());
         let header = proposal
             .as_ref()

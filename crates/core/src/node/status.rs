@@ -11,6 +11,8 @@ use crate::{Ack, Outcome, Refusal, Run, RunReport, StationId, Time};
 /// What a [`Node`](crate::Node) tells its driver.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// A window for reports has ended.
+    Window(alloc::boxed::Box<crate::reports::Heard>),
     /// The answer to [`Node::submit`](crate::Node::submit).
     Answer {
         /// The caller's number for the input.

@@ -36,6 +36,10 @@ pub struct Trailer {
     pub is_forced: bool,
     /// What its class has [stated](Stated::to_bytes).
     pub timetable: Vec<u8>,
+    /// Its class's [`reports`](crate::Class::reports).
+    pub reports: usize,
+    /// Base camp's public key, if the fleet has reports.
+    pub camp: Option<[u8; 32]>,
 }
 
 /// An announced epoch's places and keys.
@@ -99,6 +103,7 @@ impl Enclosure {
         let mut it: (Charter, _, Trailer) =
             postcard::from_bytes(&[content, &[0; 32]].concat()).ok()?;
         it.0.class.stated = Stated::from_bytes(&it.2.timetable).ok()?;
+        it.0.class.reports = it.2.reports;
         Some(it)
     }
 

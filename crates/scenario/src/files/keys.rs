@@ -51,6 +51,7 @@ pub struct ClassKeys {
     pub schedule: Option<ScheduleKind>,
     pub laps: Option<u64>,
     pub save_ms: Option<u64>,
+    pub reports: Option<usize>,
     pub radio: Option<RadioKeys>,
 }
 
@@ -100,6 +101,7 @@ impl Keys {
                 schedule: Some(class.schedule).filter(|&it| it != scenario.default_schedule()),
                 laps: class.laps,
                 save_ms: Some(class.save_ms),
+                reports: Some(class.reports).filter(|&it| it > 0),
                 radio: Some(radio),
             },
         }

@@ -105,6 +105,7 @@ impl Settings {
         class.min_cut = keys.min_cut.unwrap_or(class.min_cut);
         class.period_s = keys.period_s.unwrap_or(class.period_s);
         class.laps = keys.laps;
+        class.reports = keys.reports.unwrap_or(0);
         class.save_ms = keys.save_ms.unwrap_or(class.save_ms);
         class.radio = match keys.radio {
             None => class.radio,

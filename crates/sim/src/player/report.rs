@@ -124,13 +124,14 @@ impl PlayReport {
     ) -> Self {
         let (scenario, timing) = (&experiment.scenario, experiment.timing());
         let FleetUse { rovers, relays } = totals.radios;
-        let seconds = |used: RadioUse, part| json!(used.share(part) * timing.air_seconds());
+        let seconds = |used: RadioUse, part| json!(used.share(part) * timing.planned_seconds());
         let committed_runs = runs.iter().filter(|run| run.committed > 0).count();
         let mut extra = totals.extra;
         let figures = [
             ("schedule", json!(scenario.class.schedule)),
             ("frame_bytes", json!(timing.frame_len)),
             ("deadline_seconds", json!(timing.deadline_seconds())),
+            ("window_seconds", json!(timing.window_seconds())),
             ("listen_share", json!(rovers.share(rovers.listen))),
             ("transmit_seconds", seconds(rovers, rovers.transmit)),
             ("listen_seconds", seconds(rovers, rovers.listen)),

@@ -22,6 +22,7 @@ mod medium;
 mod orders;
 mod receipts;
 mod repeats;
+mod reports;
 mod roots;
 mod rosters;
 mod season;

@@ -58,7 +58,10 @@ impl Journal {
             Event::CloneHeard(run) => self.clone_heard = Some(run),
             Event::RecoveryOverflow(run) => self.overflowed = Some(run),
             Event::AlgorithmFailed(run) => self.algorithm_failed = Some(run),
-            Event::KeysAdvanced | Event::OrdersSaved | Event::DroppedSettled(_) => {}
+            Event::KeysAdvanced
+            | Event::OrdersSaved
+            | Event::DroppedSettled(_)
+            | Event::Window(_) => {}
         }
     }
 

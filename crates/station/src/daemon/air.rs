@@ -279,7 +279,8 @@ impl<'a> Air<'a> {
             (self.errands).tell(|state| state.node.take_measured(measured));
         }
         let (run, slot) = on_air?;
-        if fleet.timing().block_at(slot)?.kind == PhaseKind::RollCall && before.is_some() {
+        let block = fleet.timing().block_at(slot)?;
+        if (block.kind, block.in_phase) == (PhaseKind::RollCall, 0) && before.is_some() {
             let is_ready = move |state: &mut State| (state.salt == salt).then_some(());
             let last = self.standby_carrier.take().map(|it| it.0);
             if self.errands.ask(is_ready).is_none() {

@@ -3,8 +3,9 @@
 
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
+use quiet_mesh_core::reports::CampKey;
 use quiet_mesh_core::{
-    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Enclosure, Fork, KeyTree, Keys, Leaf,
+    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Class, Enclosure, Fork, KeyTree, Keys, Leaf,
     MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Stated, Terrain, Trailer,
 };
 use quiet_mesh_upgrade::{convert_announcement, state_timetable};
@@ -64,6 +65,17 @@ impl OperatorKey {
         Ok(bytes)
     }
 
+    /// Base camp's secret. So it lasts until an epoch is carried by hand.
+    pub fn camp_key(&self) -> Zeroizing<[u8; 32]> {
+        self.derive("quiet-mesh base camp's key").into()
+    }
+
+    /// What the rovers of a fleet with this `class` seal their reports to.
+    pub fn camp_for(&self, class: &Class) -> Option<[u8; 32]> {
+        let key = CampKey::from_bytes(&*self.camp_key()).filter(|_| class.reports > 0);
+        key.map(|it| it.public())
+    }
+
     fn signing_key(&self) -> SigningKey {
         SigningKey::from_bytes(&self.derive("quiet-mesh operator's signature"))
     }
@@ -109,6 +121,8 @@ impl Roster {
             table_history: self.table_history.clone(),
             timetable: Stated::to_bytes(self.class.stated),
             is_forced: self.is_forced,
+            reports: self.class.reports,
+            camp: self.camp,
         }
     }
 
@@ -134,6 +148,7 @@ impl Roster {
             is_theft: trailer.is_theft,
             table_history: trailer.table_history,
             is_forced: trailer.is_forced,
+            camp: trailer.camp,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)
@@ -177,7 +192,7 @@ impl Announcement {
 
 #[cfg(test)]
 mod tests {
-    use quiet_mesh_core::{Class, Role};
+    use quiet_mesh_core::Role;
 
     use super::*;
 

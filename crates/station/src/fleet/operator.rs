@@ -13,6 +13,7 @@ use super::roster::Roster;
 use crate::folder::ROSTER_FILE;
 
 pub(super) const OPERATOR_KEY: &str = "operator-key";
+pub(super) const CAMP_KEY: &str = "camp-key";
 
 /// The operator's folder of one epoch.
 #[derive(Clone)]

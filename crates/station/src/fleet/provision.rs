@@ -16,12 +16,12 @@ use super::fresh_ratchet;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::ledger::Ledger;
-use super::operator::{OPERATOR_KEY, OperatorFolder};
+use super::operator::{CAMP_KEY, OPERATOR_KEY, OperatorFolder};
 use super::parent::{OperatorFolders, Parent};
 use super::roster::{FORMAT, Roster};
 use super::succession::RosterChanges;
 use super::turn::NewEpoch;
-use crate::folder::create_private_file;
+use crate::folder::{create_private_file, replace_file};
 use crate::{Folder, first_run};
 
 /// In the mark of a station that has never started: its first start draws no randomness.
@@ -133,6 +133,7 @@ fn announced(
     );
     let mut draft = Draft::new(roster, site, secret)?;
     (draft.operator, draft.roster.has_ratchet) = (parent.key()?, last.has_ratchet);
+    draft.roster.camp = draft.operator.camp_for(&roster.class);
     draft.keys = draft.keys.under(&draft.operator.0);
     draft.follow_rows_of(parent);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
@@ -162,6 +163,10 @@ fn announced(
 impl Draft {
     fn new(roster: &Roster, site: Option<&Site>, source: Secret) -> Result<Self> {
         roster.class.validate()?;
+        ensure!(
+            roster.class.reports == 0 || roster.fence.is_some(),
+            "reports need a fence: lay one with `plan --out`, or take `reports` out of scenario.toml"
+        );
         let is_on_apertures = roster.class.schedule == ScheduleKind::Apertures;
         let site = is_on_apertures.then(|| site.context("apertures need a ground"));
         let site = site.transpose()?;
@@ -177,7 +182,7 @@ impl Draft {
         roster.class.state();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
-        roster.has_ratchet = true;
+        (roster.has_ratchet, roster.camp) = (true, operator.camp_for(&roster.class));
         roster.ledger.take_tree(&Ledger::default());
         roster.ledger.readers = Some(roster.readers());
         if !roster.ledger.is_whole() {
@@ -257,9 +262,24 @@ impl Draft {
                 create_private_file(&out.join(fresh_ratchet::FILE), &content)?;
             }
             create_private_file(&out.join(OPERATOR_KEY), &*self.operator.0)?;
+            if self.roster.camp.is_some() {
+                create_private_file(&out.join(CAMP_KEY), &*self.operator.camp_key())?;
+                self.give_fleet_its_camp_key(out)?;
+            }
             Ok(())
         };
         write().with_context(cannot_write).map(|()| new)
+    }
+
+    /// A fleet that gets reports by a change has the key in its first folder too.
+    fn give_fleet_its_camp_key(&self, out: &Path) -> std::io::Result<()> {
+        let around = out.ancestors().skip(1).take(2);
+        let is_own = |it: &OperatorFolder| it.roster.has_operator_key_of(&self.roster);
+        let fleet = around.flat_map(OperatorFolder::glance).find(is_own);
+        match fleet.map(|it| it.path().join(CAMP_KEY)) {
+            Some(file) if !file.exists() => replace_file(&file, &*self.operator.camp_key()),
+            _ => Ok(()),
+        }
     }
 
     fn write_station(

@@ -108,6 +108,9 @@ pub struct Roster {
     /// Whether its stations were given a ratchet with their last epoch by hand.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) has_ratchet: bool,
+    /// Base camp's public key, if the fleet has reports.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub camp: Option<[u8; 32]>,
     /// A fleet that has one is silent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) lost_cover: Option<LostCover>,
@@ -149,6 +152,7 @@ impl Roster {
             has_unknown_past: false,
             operator_key_id: None,
             has_ratchet: false,
+            camp: None,
             lost_cover: None,
         }
     }

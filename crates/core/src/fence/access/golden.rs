@@ -84,6 +84,7 @@ fn the_layout_of_a_long_fence_on_rough_ground_with_a_slow_radio() {
 fn the_timetables_of_a_long_fence() {
     let shape = Layout::new(long_fence(), 1).shape();
     let census = Load {
+        is_window: false,
         crosses_twice: true,
         ..Load::of(&Class::new(800, 400, 5, 40))
     };

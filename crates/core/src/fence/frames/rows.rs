@@ -28,6 +28,8 @@ pub(crate) struct RowNumbers {
     /// From here on a row has no bytes, and says only that its station is up.
     pub first_station: usize,
     pub end: usize,
+    /// See [`RowList::unit`].
+    unit: usize,
 }
 
 impl RowNumbers {
@@ -37,6 +39,7 @@ impl RowNumbers {
             rovers: format.rovers,
             first_station,
             end: first_station + format.stations,
+            unit: RowList::unit(format.longest_row),
         }
     }
 }
@@ -60,7 +63,7 @@ pub(crate) struct RowList {
 struct Head {
     number: u32,
     is_holder: bool,
-    len: u8,
+    len: u16,
 }
 
 impl<'a> FromIterator<Row<'a>> for RowList {
@@ -71,7 +74,7 @@ impl<'a> FromIterator<Row<'a>> for RowList {
             Head {
                 number: row.number as u32,
                 is_holder: row.is_holder,
-                len: row.bytes.len() as u8,
+                len: row.bytes.len() as u16,
             }
         }));
         debug_assert!(heads.is_sorted_by(|a, b| a.number < b.number));
@@ -85,6 +88,15 @@ impl RowList {
 
     /// The most bytes of a row.
     pub const LONGEST_ROW: usize = u8::MAX as usize;
+
+    /// The bytes that a length counts in. The window's rows may be longer than that, but are all alike.
+    pub fn unit(longest_row: usize) -> usize {
+        if longest_row > Self::LONGEST_ROW {
+            16
+        } else {
+            1
+        }
+    }
 
     /// The bits after the head that a list is given for one row of `len` bytes, with some to spare.
     pub fn least_room(len: usize) -> usize {
@@ -112,7 +124,7 @@ impl RowList {
     pub(super) fn emit(&self, numbers: RowNumbers, bits: &mut BitWriter) {
         let sized = self.iter().filter(|it| it.number < numbers.first_station);
         let (shortest, longest) = sized.fold((None, 0), |(shortest, longest), it| {
-            let len = it.bytes.len();
+            let len = it.bytes.len() / numbers.unit;
             (Some(len.min(shortest.unwrap_or(len))), len.max(longest))
         });
         let shortest = shortest.unwrap_or(0);
@@ -132,7 +144,7 @@ impl RowList {
             bits.put(row.is_holder.into(), has_marks.into());
             next = row.number + 1;
             if row.number < numbers.first_station {
-                bits.put((row.bytes.len() - shortest) as u64, excess);
+                bits.put((row.bytes.len() / numbers.unit - shortest) as u64, excess);
                 row.bytes.iter().for_each(|&it| bits.put(it.into(), 8));
             }
         }
@@ -156,11 +168,12 @@ impl RowList {
             if number >= numbers.end || len > Self::LONGEST_ROW {
                 return Err(Malformed::OutOfRange);
             }
+            let len = len * numbers.unit;
             bits.take_unaligned(len, &mut list.bytes)?;
             list.heads.push(Head {
                 number: number as u32,
                 is_holder,
-                len: len as u8,
+                len: len as u16,
             });
             next = number + 1;
         }

@@ -1,5 +1,6 @@
 //! The blocks of a run, in their order. They follow from the class alone.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
@@ -7,7 +8,7 @@ use super::beacon;
 use super::law::Law;
 use super::load::{ANNOUNCEMENT_LEN, Load};
 use super::shape::Shape;
-use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, ROUNDS, SLOTS_A_HOP, Sizing};
+use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, SLOTS_A_HOP, Sizing};
 use super::stage::{Block, Stage};
 use super::waves::CYCLE;
 use crate::fence::ROLL;
@@ -36,6 +37,7 @@ pub struct Timetable {
     budget: Budget,
     least_pace: usize,
     blocks: Vec<Block>,
+    window: Option<Arc<Timetable>>,
 }
 
 impl Timetable {
@@ -67,6 +69,7 @@ impl Timetable {
             // A third more, since frames are lost.
             least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
             blocks: Vec::new(),
+            window: None,
         };
         it.silence();
         it.name_acceptors();
@@ -80,7 +83,8 @@ impl Timetable {
         it.push::<frames::Delivery>(Stage::Delivery, budget.delivery);
         it.end_with(beacon::least(shape, load));
         let fits = |block: &Block| block.frame_len() <= load.radio.max_frame_len;
-        (it.blocks.iter().all(fits) && load.longest_row <= RowList::LONGEST_ROW).then_some(it)
+        let rows_fit = load.is_window || load.longest_row <= RowList::LONGEST_ROW;
+        (it.blocks.iter().all(fits) && rows_fit).then_some(it)
     }
 
     fn name_acceptors(&mut self) {
@@ -100,7 +104,7 @@ impl Timetable {
             if nth > 0 && nth % CONTESTS_A_REPORT == 0 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
-            self.push::<frames::Entry>(Stage::Contest, ROUNDS * shape.colours);
+            self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);
             self.push::<frames::Echo>(Stage::Echoes, shape.echo_slots);
         }
         self.push::<frames::CellBlob>(Stage::Blobs, self.budget.blobs);
@@ -163,6 +167,12 @@ impl Timetable {
     }
 
     fn push_block(&mut self, stage: Stage, slots: usize, body_len: usize) {
+        if !self.load().is_window || stage.is_in_window() || self.blocks.is_empty() {
+            self.append(stage, slots, body_len);
+        }
+    }
+
+    fn append(&mut self, stage: Stage, slots: usize, body_len: usize) {
         let (radio, index, last) = (self.load().radio, self.blocks.len(), self.blocks.last());
         let with_pause = |slots: usize| slots as Slot + radio.turnaround_slots - 1;
         self.blocks.push(Block {
@@ -196,6 +206,27 @@ impl Timetable {
         self.blocks.truncate(self.last(Stage::Beacon));
         beacon::is_sound(self.sizing.shape, self.load(), size).then(|| self.end_with(size))?;
         Some(self)
+    }
+
+    /// Puts any `window` in the place of the last silence, which then ends that.
+    pub(crate) fn with_window(mut self, window: Option<Timetable>) -> Self {
+        if let (Some(mut window), Some(last)) = (window, self.blocks.last()) {
+            window.append(Stage::Silence, 0, 0);
+            (window.blocks.iter_mut()).for_each(|it| it.first_slot += last.first_slot - 1);
+            self.window = Some(window.into());
+        }
+        self
+    }
+
+    /// That of the window for reports, whose blocks have their own indices. Its first is a silence of no time.
+    pub fn window(&self) -> Option<&Arc<Timetable>> {
+        self.window.as_ref()
+    }
+
+    /// Its blocks and the window's, as they are played.
+    pub(crate) fn with_window_blocks(&self) -> impl Iterator<Item = &Block> {
+        let own = self.blocks.len() - usize::from(self.window.is_some());
+        (self.blocks[..own].iter()).chain(self.window.iter().flat_map(|it| &it.blocks[1..]))
     }
 
     /// The block that `slot` is in.

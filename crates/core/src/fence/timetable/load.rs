@@ -38,6 +38,8 @@ pub struct Load {
     pub crosses_twice: bool,
     /// Whether a long state and an announcement, which seldom meet, have time side by side.
     pub is_roomy: bool,
+    /// Whether it is the [window's](Self::of_window).
+    pub is_window: bool,
     /// The radio.
     pub radio: RadioRate,
 }
@@ -60,6 +62,7 @@ impl Load {
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
             crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
             is_roomy: false,
+            is_window: false,
             radio: class.radio,
         }
     }
@@ -73,6 +76,6 @@ impl Load {
     /// bit for each holder of an announcement, and the batteries' levels.
     pub(crate) fn longest_text(&self, stations: usize) -> usize {
         let lists = (self.rovers + stations).div_ceil(8) + stations.div_ceil(BATTERY_TURNS);
-        self.longest_proposal() + 28 + 10 * ASKS.min(self.rovers) + lists
+        self.window_len() + self.longest_proposal() + 28 + 10 * ASKS.min(self.rovers) + lists
     }
 }

@@ -9,6 +9,7 @@ mod shape;
 mod sizing;
 mod stage;
 mod waves;
+mod window;
 
 pub use super::frames::ACCEPTORS;
 pub use blocks::Timetable;

@@ -13,7 +13,10 @@ use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 pub(crate) const POOLERS: usize = 5;
 
 /// The rounds of a contest between two echoes.
-pub(super) const ROUNDS: usize = 16;
+const ROUNDS: usize = 16;
+
+/// Every fence allows for two contests of this length.
+const QUICK_CONTEST_NS: u64 = 220_000_000;
 
 /// A cell has time for a frame from each rover of a crowd, and a few more. Most camps share themselves
 /// between two cells or three, but a listener that is down may leave one to its neighbour.
@@ -107,7 +110,17 @@ impl Sizing {
         let frames = self.reservations.max(LEAST_CROWD);
         let frames = frames as f64 + margin(frames, self.load.rovers);
         let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
-        libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize
+        libm::ceil(frames * slots_a_frame / self.rounds() as f64) as usize
+    }
+
+    /// Those of a contest. The window's long frames must not make an invitation last longer than a fence allows.
+    pub fn rounds(&self) -> usize {
+        let round_ns = |len| self.shape.colours as u64 * self.load.radio.slot_ns(len + TAG_LEN);
+        let most_ns = (ROUNDS as u64 * round_ns(16)).max(QUICK_CONTEST_NS);
+        match self.load.is_window {
+            true => ((most_ns / round_ns(self.load.longest_row + 8)) as usize).clamp(1, ROUNDS),
+            false => ROUNDS,
+        }
     }
 
     /// The raises have given it a start.
@@ -204,6 +217,8 @@ impl Sizing {
             * senders as f64;
         let of_one_cell =
             (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
+        let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
+        let of_one_cell = of_one_cell.max(crowd * usize::from(load.is_window));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
         // A snapshot that the acceptors lack goes first. The rows then have their second play, or what follows.

@@ -23,7 +23,7 @@ pub(super) struct HeldRows {
 #[derive(Clone, Copy)]
 pub(super) struct Held {
     start: u32,
-    len: u8,
+    len: u16,
     /// Whether it is from the relay's own cell.
     pub is_own: bool,
     /// Whether its rover has said that it holds the root's announcement.
@@ -122,7 +122,7 @@ impl HeldRows {
         // Rows are too short to pay for a call of `memcmp`.
         let own = &self.bytes[held.start as usize..][..held.len.into()];
         if bytes.iter().ne(own) && (own.is_empty() || (worth(bytes), bytes) > (worth(own), own)) {
-            (held.start, held.len) = (self.bytes.len() as u32, bytes.len() as u8);
+            (held.start, held.len) = (self.bytes.len() as u32, bytes.len() as u16);
             self.bytes.extend(bytes);
         }
         held

@@ -22,10 +22,12 @@ mod relay;
 mod relay_state;
 mod round;
 mod rover;
+mod sorter;
 mod spread;
 mod station;
 mod voices;
 mod voter_entry;
+mod window;
 
 pub use super::frames::{Locked, Name, Offer, Sign};
 pub use gather::Gather;

@@ -33,7 +33,7 @@ impl Overhearing {
     /// For the run that `keys` are at. None with no fence.
     pub fn new(fleet: &Arc<Fleet>, keys: &Keys) -> Option<Overhearing> {
         let mut relay_state = RelayState::new(fleet, fleet.fence()?.fence().stations.first()?.id)?;
-        let mut relay = relay_state.start_run(keys.run(), 0, true)?;
+        let mut relay = relay_state.start_run(fleet.timetable()?.clone(), keys.run(), 0, true)?;
         relay.make_credulous();
         let mut voices = Voices::new(fleet, keys, None)?;
         voices.tune_in(Stage::Delivery, [].into_iter());

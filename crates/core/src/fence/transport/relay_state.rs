@@ -88,8 +88,15 @@ impl RelayState {
         })
     }
 
-    pub fn start_run(&mut self, run: Run, salt: u64, under_way_at_boot: bool) -> Option<Relay> {
-        let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
+    /// Begins the run, or its window, that has this `timetable`.
+    pub fn start_run(
+        &mut self,
+        timetable: Arc<Timetable>,
+        run: Run,
+        salt: u64,
+        under_way_at_boot: bool,
+    ) -> Option<Relay> {
+        let (layout, is_window) = (self.fleet.fence()?.clone(), timetable.load().is_window);
         let (own, mut link_estimates) = ((self.index, salt), self.link_estimates.clone());
         link_estimates.senior_in = (!under_way_at_boot).then_some(run + self.fleet.rest());
         let relay = Relay::new(
@@ -105,7 +112,7 @@ impl RelayState {
             snapshot: key_of(self.replica.version()),
             is_senior: self.link_estimates.senior_in == Some(run),
             was_heard_badly: self.link_estimates.was_heard_badly,
-            battery: self.battery,
+            battery: self.battery * u8::from(!is_window),
             runs_played: run / self.fleet.rest(),
         }))
     }

@@ -7,6 +7,7 @@ use super::batteries;
 use super::member::Member;
 use super::player::Player;
 use super::relay_state::{Preface, RelayState};
+use super::sorter::Sorter;
 use super::spread::Text;
 use super::voices::{Address, Voices};
 use crate::carrier::Progress;
@@ -47,13 +48,12 @@ pub(super) struct Round {
 impl Round {
     pub fn new(
         fleet: &Arc<Fleet>,
-        run: Run,
+        (run, timetable): (Run, Arc<Timetable>),
         voices: Voices,
         player: Player,
         under_way_at_boot: bool,
-    ) -> Option<Round> {
-        let timetable = fleet.timetable()?.clone();
-        Some(Round {
+    ) -> Round {
+        Round {
             fleet: fleet.clone(),
             voices,
             player,
@@ -75,7 +75,7 @@ impl Round {
                 ..RunReport::new(run)
             },
             progress: Progress::default(),
-        })
+        }
     }
 
     /// Tells the player which announcement it holds. A driver may say so until the roll call ends.
@@ -184,7 +184,8 @@ impl Round {
         self.note_turns_before(usize::MAX);
     }
 
-    /// Begins a later `block`, and plans it. `seed` is the station's own, for its choices in this run.
+    /// Begins a later `block`, and plans it. `seed` is the station's own, for its choices in this run. The
+    /// window has no `member` and no `relay_state`.
     pub fn begin(
         &mut self,
         block: Block,
@@ -195,11 +196,14 @@ impl Round {
         (self.block, self.noted) = (block, 0);
         match &mut self.player {
             Player::Relay(relay) => {
-                let relay_state = relay_state.expect("a relay comes from a relay state");
-                if block.stage == Stage::Offers {
-                    relay_state.take_blobs(relay);
+                if let Some(relay_state) = relay_state {
+                    if block.stage == Stage::Offers {
+                        relay_state.take_blobs(relay);
+                    }
+                    relay.begin(&block, relay_state);
+                } else {
+                    relay.begin(&block, &Sorter(self.timetable.load().longest_row));
                 }
-                relay.begin(&block, relay_state);
                 self.plan = (!block.stage.opens_cells())
                     .then(|| Plan::of_relay(&relay.plan(&self.voices), &self.fleet));
             }

@@ -17,11 +17,14 @@ use super::round::Round;
 use super::rover::Rover;
 use super::spread::Text;
 use super::voices::Voices;
+use super::window::Window;
+use crate::basics::IS_SMALL;
 use crate::carrier::{Carrier, Progress};
 use crate::chain::{Disk, Header};
 use crate::fence::frames::Sign;
 use crate::fence::timetable::{Stage, Timetable};
 use crate::fence::{Index, LinkEstimates};
+use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::wire::mix::mix;
@@ -42,6 +45,11 @@ pub(crate) struct Fenced {
     known_clone: Option<Sign>,
     announcements: Announcements,
     round: Option<Box<Round>>,
+    /// Whether that was.
+    under_way_at_boot: bool,
+    window: Option<Box<Window>>,
+    offer: Option<Offer>,
+    heard: Option<Heard>,
     last_report: Option<RunReport>,
     last_preface: Preface,
     /// That of the last run, if a fixed station saw it decided.
@@ -63,6 +71,10 @@ impl Fenced {
             known_clone: None,
             announcements: Announcements::default(),
             round: None,
+            under_way_at_boot: false,
+            window: None,
+            offer: None,
+            heard: None,
             last_report: None,
             last_preface: Preface::default(),
             decided_header: None,
@@ -78,29 +90,64 @@ impl Fenced {
         self.player()?.rover()
     }
 
+    /// The round that is on the air.
+    fn on_air(&self) -> Option<&Round> {
+        (self.window.as_ref().map(|it| &it.round)).or(self.round.as_deref())
+    }
+
+    fn on_air_mut(&mut self) -> Option<&mut Round> {
+        (self.window.as_mut().map(|it| &mut it.round)).or(self.round.as_deref_mut())
+    }
+
+    fn new_player(&mut self, (run, timetable): (Run, Arc<Timetable>)) -> Option<Player> {
+        if let Some(it) = &mut self.relay_state {
+            let relay = it.start_run(timetable, run, self.salt, self.under_way_at_boot);
+            return relay.map(Player::Relay);
+        }
+        let (layout, own) = (
+            self.fleet.fence()?.clone(),
+            (self.member.as_ref()?.number, self.salt),
+        );
+        let mut rover = Rover::new(layout, timetable, own, self.under_way_at_boot);
+        rover.known_clone = self.known_clone;
+        Some(Player::Rover(rover))
+    }
+
+    /// Plays on in the window, if `slot` is in one. A small station sleeps through it.
+    fn advance_window(&mut self, slot: Slot) -> Option<()> {
+        let timetable = self.timetable.window().filter(|_| !IS_SMALL)?.clone();
+        (slot > timetable.blocks()[0].first_slot).then_some(())?;
+        let run = self.round.as_ref()?.report.run;
+        if self.window.is_none() {
+            let (own, voices) = (
+                (run, timetable.clone()),
+                self.round.as_ref()?.voices.clone(),
+            );
+            let player = self.new_player(own.clone())?;
+            let round = Round::new(&self.fleet, own, voices, player, self.under_way_at_boot);
+            let number = self.member.as_ref().map(|it| it.number);
+            self.window = Some(Window::new(round, timetable, number).into());
+        }
+        let seed = mix(self.salt ^ run, self.id.into());
+        (self.window.as_mut()?).advance(slot, self.offer.as_ref(), seed);
+        Some(())
+    }
+
     fn new_round(&mut self, keys: &Keys, under_way_at_boot: bool) -> Option<Round> {
         if let Some(member) = &mut self.member {
             member.start_run(keys)?;
         }
-        let mut player = match &mut self.relay_state {
-            Some(it) => Player::Relay(it.start_run(keys.run(), self.salt, under_way_at_boot)?),
-            None => {
-                let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
-                let own = (self.member.as_ref()?.number, self.salt);
-                Player::Rover(Rover::new(layout, timetable, own, under_way_at_boot))
-            }
-        };
+        let own = (keys.run(), self.timetable.clone());
+        self.under_way_at_boot = under_way_at_boot;
+        let mut player = self.new_player(own.clone())?;
         let voices = Voices::new(
             &self.fleet,
             keys,
             self.relay_state.as_ref().map(|it| it.index),
         )?;
-        if let Player::Rover(it) = &mut player {
-            it.known_clone = self.known_clone;
-        }
         self.blob_buffer.start_run();
         *player.blob_buffer_mut() = core::mem::take(&mut self.blob_buffer);
-        let mut round = Round::new(&self.fleet, keys.run(), voices, player, under_way_at_boot)?;
+        let mut round = Round::new(&self.fleet, own, voices, player, under_way_at_boot);
         round.tag_announcement(&self.announcements);
         Some(round)
     }
@@ -114,6 +161,9 @@ impl Carrier for Fenced {
 
     fn end_run(&mut self) {
         let is_decided = self.is_decided();
+        if !IS_SMALL {
+            self.heard = self.window.take().and_then(|it| it.end(self.fleet.epoch()));
+        }
         let Some(mut round) = self.round.take() else {
             return;
         };
@@ -171,7 +221,16 @@ impl Carrier for Fenced {
         (self.member.as_mut()).map_or_else(Vec::new, |it| core::mem::take(&mut it.learned))
     }
 
+    fn offer_report(&mut self, offer: Offer) {
+        self.offer = Some(offer);
+    }
+
+    fn take_window(&mut self) -> Option<Heard> {
+        self.heard.take()
+    }
+
     fn advance(&mut self, slot: Slot) {
+        self.advance_window(slot);
         let block = self.timetable.block_at(slot);
         let Some(round) = (self.round.as_mut()).filter(|it| it.block.index < block.index) else {
             return;
@@ -269,18 +328,18 @@ impl Carrier for Fenced {
     }
 
     fn hear(&mut self, slot: Slot, frame: &dyn Received) -> Result<(), Discard> {
-        (self.round.as_mut().ok_or(Discard::OutOfBlock)?).hear(slot, frame)
+        (self.on_air_mut().ok_or(Discard::OutOfBlock)?).hear(slot, frame)
     }
 
     fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
-        let round = self.round.as_ref().expect("a run is under way");
+        let round = self.on_air().expect("a run is under way");
         if round.speak(slot, frame).is_none() {
             round.voices.fill([slot, self.id.into(), salt], frame);
         }
     }
 
     fn opens(&self, slot: Slot) -> bool {
-        self.round.as_ref().is_some_and(|it| it.opens(slot))
+        self.on_air().is_some_and(|it| it.opens(slot))
     }
 
     fn spares(&self, _: Slot) -> bool {
@@ -299,7 +358,10 @@ impl Carrier for Fenced {
     }
 
     fn plan(&self, block: u64) -> Option<Plan> {
-        (self.round.as_ref()?).plan(self.timetable.blocks().get(block as usize)?)
+        let block = self.timetable.with_window_blocks().nth(block as usize)?;
+        let is_asleep =
+            self.window.is_none() && Some(block) != self.timetable.blocks().get(block.index);
+        self.on_air().filter(|_| !is_asleep)?.plan(block)
     }
 
     fn prepare(&mut self) {
@@ -321,7 +383,7 @@ impl Carrier for Fenced {
     }
 
     fn take_fix(&mut self, fix: crate::Place, error_m: f64) {
-        (self.round.iter_mut()).for_each(|it| it.take_fix(fix, error_m));
+        (self.on_air_mut().into_iter()).for_each(|it| it.take_fix(fix, error_m));
     }
 
     fn set_battery(&mut self, percent: Option<u8>) {

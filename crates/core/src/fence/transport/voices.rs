@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::keys::Key;
-use crate::crypto::seal::fill;
+use crate::crypto::seal::{Cipher, fill};
 use crate::crypto::stack::erasing_stack;
 use crate::fence::Index;
 use crate::fence::access::{CellDraws, KeyedStream, StreamOwner};
@@ -120,6 +120,11 @@ impl Voices {
         })?;
         *likely = place as u8;
         Some(body)
+    }
+
+    /// Seals the rows of this run's window. None at a relay.
+    pub fn rovers_cipher(&self) -> Option<Cipher> {
+        erasing_stack(|| Some(Cipher::new(&self.keys.window_key()?)))
     }
 
     pub fn fill(&self, position: [u64; 3], frame: &mut [u8]) {

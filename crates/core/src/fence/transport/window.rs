@@ -1,0 +1,84 @@
+//! The window for reports at one station. It is a second [`Round`], whose rows the root only puts in order.
+//!
+//! Every row is sealed under a key that relays lack, and has one length. A rover sends one whether or not its driver
+//! has given it any, and every row goes to every station. So no relay can tell a report from base camp's answers, or
+//! where either is read.
+
+use alloc::sync::Arc;
+
+use super::player::Player;
+use super::round::Round;
+use super::spread::Text;
+use crate::fence::timetable::{Stage, Timetable};
+use crate::reports::{Heard, Offer};
+use crate::{Slot, TAG_LEN};
+
+#[derive(Clone)]
+pub(super) struct Window {
+    pub round: Round,
+    timetable: Arc<Timetable>,
+    /// A rover's, in the contests.
+    number: Option<u16>,
+    /// What it has sent.
+    offer: Option<Offer>,
+}
+
+impl Window {
+    pub fn new(round: Round, timetable: Arc<Timetable>, number: Option<u16>) -> Window {
+        Window {
+            round,
+            timetable,
+            number,
+            offer: None,
+        }
+    }
+
+    /// A block begins at `slot`. The first contest takes the `offer` that stands then.
+    pub fn advance(&mut self, slot: Slot, offer: Option<&Offer>, seed: u64) {
+        let block = self.timetable.block_at(slot);
+        if self.round.block.index < block.index {
+            self.round.end_block();
+            if block.stage == Stage::Contest {
+                self.hand_in(offer, seed);
+            }
+            self.round.begin(block, None, None, seed);
+        }
+    }
+
+    fn hand_in(&mut self, offer: Option<&Offer>, seed: u64) -> Option<()> {
+        let number = self.number.take().filter(|_| self.round.may_enter)?;
+        let (voices, mut row) = (&self.round.voices, vec![0; self.row_len()]);
+        // One that was made in another epoch may not fit.
+        self.offer = offer
+            .filter(|it| it.row.len() + TAG_LEN == row.len())
+            .cloned();
+        match &self.offer {
+            Some(offer) => {
+                row[..offer.row.len()].copy_from_slice(&offer.row);
+                voices.rovers_cipher()?.seal(0, &mut row);
+            }
+            None => voices.fill([Slot::MAX, number.into(), seed], &mut row),
+        }
+        match &mut self.round.player {
+            Player::Relay(it) => it.enter(number, &row, None),
+            Player::Rover(it) => it.enter(row),
+        }
+        Some(())
+    }
+
+    fn row_len(&self) -> usize {
+        self.timetable.load().longest_row
+    }
+
+    /// What a rover that made an offer has heard.
+    pub fn end(mut self, epoch: u32) -> Option<Heard> {
+        let (offer, cipher) = (self.offer.take()?, self.round.voices.rovers_cipher()?);
+        let text = match self.round.player.text() {
+            Some(Text::Proposal(text)) => &text[..],
+            Some(Text::Report(_)) | None => &[],
+        };
+        let open = |row: &[u8]| cipher.open(0, &mut row.to_vec()).map(<[u8]>::to_vec);
+        let rows = text.chunks_exact(self.row_len()).filter_map(open);
+        Some(Heard::new((epoch, self.round.report.run), offer, rows))
+    }
+}

@@ -1,0 +1,117 @@
+//! Base camp's answers. They travel in the place of its own rover's report, at two bits a rover.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::sealed::{Report, Secret};
+use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN, ROVERS_A_PAGE};
+use crate::{Fleet, Run, StationId};
+
+/// What base camp says of a report's batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// It has saved those records, and all before them.
+    Saved,
+    /// It needs more symbols.
+    Lacking,
+    /// It lacks records before them.
+    Behind,
+}
+
+/// A verdict that only its rover can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    station: StationId,
+    /// From 1 to 3. A rover that was not heard has 0.
+    digit: u8,
+}
+
+/// One gateway's answers to the reports of one window. Hand it to the station only once all that they say is saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Acknowledgement {
+    /// That window's.
+    pub run: Run,
+    /// A digit for each id.
+    answers: String,
+}
+
+impl Answer {
+    pub(super) fn new(report: &Report, verdict: Verdict) -> Answer {
+        Answer {
+            station: report.station,
+            digit: 1 + (verdict as u8 + report.pad) % 3,
+        }
+    }
+}
+
+impl Acknowledgement {
+    /// Of two copies of one rover neither is answered, since each would misread the other's answer.
+    pub fn new(run: Run, answers: impl IntoIterator<Item = Answer>) -> Self {
+        let mut digits: Vec<Option<u8>> = Vec::new();
+        for Answer { station, digit } in answers {
+            digits.resize(digits.len().max(usize::from(station) + 1), None);
+            let own = &mut digits[usize::from(station)];
+            *own = Some(own.map_or(digit, |_| 0));
+        }
+        let answers = digits.iter().map(|it| char::from(b'0' + it.unwrap_or(0)));
+        let answers = answers.collect();
+        Acknowledgement { run, answers }
+    }
+
+    /// Whether it could come from [`Self::new`].
+    pub fn is_sound(&self) -> bool {
+        self.answers.bytes().all(|it| (b'0'..=b'3').contains(&it))
+    }
+
+    /// As it travels, from the start of a rover that has this `tag`.
+    pub(super) fn pack(&self, fleet: &Fleet, tag: u16) -> Vec<u8> {
+        let digit = |id| self.answers.as_bytes().get(usize::from(id));
+        let digits =
+            Vec::from_iter(page(fleet, self.run).map(|id| digit(id).map_or(0, |it| it & 3)));
+        let byte = |digits: &[u8]| digits.iter().rfold(0, |byte, it| byte << 2 | it);
+        let mut bytes = Vec::from(tag.to_le_bytes());
+        bytes.extend(
+            [fleet.epoch(), self.run as u32]
+                .map(u32::to_le_bytes)
+                .as_flattened(),
+        );
+        bytes.extend(digits.chunks(ANSWERS_A_BYTE).map(byte));
+        bytes
+    }
+}
+
+/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `secret`.
+pub(super) fn unpack(
+    bytes: &[u8],
+    (fleet, station): (&Fleet, StationId),
+    (run, secret): (Run, Secret),
+) -> Option<(u16, Verdict)> {
+    let (head, answers) = bytes.split_at_checked(ANSWERS_HEAD_LEN)?;
+    let (tag, head) = head.split_first_chunk()?;
+    // Another epoch may have other rovers, and so other places.
+    (head
+        == [fleet.epoch(), run as u32]
+            .map(u32::to_le_bytes)
+            .as_flattened())
+    .then_some(())?;
+    let place = page(fleet, run).position(|it| it == station)?;
+    let digit = answers.get(place / ANSWERS_A_BYTE)? >> (2 * (place % ANSWERS_A_BYTE)) & 3;
+    let verdict = (digit.checked_sub(1)? + 3 - secret.pad(run)) % 3;
+    let verdicts = [Verdict::Saved, Verdict::Lacking, Verdict::Behind];
+    Some((u16::from_le_bytes(*tag), verdicts[usize::from(verdict)]))
+}
+
+/// The windows from one answer to a rover's next.
+pub(super) fn pages(fleet: &Fleet) -> usize {
+    fleet.rovers().div_ceil(ROVERS_A_PAGE)
+}
+
+/// The rovers whose reports of `run` are answered.
+fn page(fleet: &Fleet, run: Run) -> impl Iterator<Item = StationId> {
+    let page = (run / fleet.rest() % pages(fleet) as Run) as usize;
+    let rovers = (0..fleet.roles().len() as StationId).filter(|&id| fleet.is_rover(id));
+    rovers.skip(page * ROVERS_A_PAGE).take(ROVERS_A_PAGE)
+}

@@ -1,0 +1,379 @@
+//! A rover's side: its queue of records, and what it offers each window.
+
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use raptorq::SourceBlockEncoder;
+use serde::{Deserialize, Serialize};
+
+use super::answers::{self, Acknowledgement, Verdict};
+use super::sealed::{Batch, ORIGIN, Report, Secret};
+use super::{Condition, MAX_RECORD_LEN, Record};
+use crate::fleet::lengths::reports::{HEAD_LEN, SEALING_LEN};
+use crate::{Fleet, Run, StationId, TAG_LEN};
+
+/// The most that may wait.
+const WAITING_BYTES: usize = 1 << 20;
+const WAITING_RECORDS: usize = 4_096;
+
+/// What is kept after its delivery, for a gateway that is restored or was away.
+const KEPT_BYTES: usize = 1 << 18;
+pub(super) const KEPT_RECORDS: usize = 1_024;
+
+/// A batch takes records until it has so many symbols, since each batch waits a run for its answer.
+const BATCH_SYMBOLS: usize = 32;
+
+/// A rover moves on without a gateway that has missed so many answers.
+const PATIENCE: usize = 8;
+
+/// An answer may be so many windows late.
+const LATE_WINDOWS: usize = 64;
+
+/// The first byte of a row.
+const REPORT: u8 = 1;
+const ANSWERS: u8 = 2;
+
+/// A record as its rover saves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queued {
+    /// The point before it.
+    after: u64,
+    /// The record.
+    pub record: Record,
+}
+
+/// How far a rover has got, as three points. It costs only time if this is lost or old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress([u64; 3]);
+
+/// What has become of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RecordFate {
+    /// It is on the rover's disk.
+    Waiting,
+    /// A gateway has saved it, and all before it.
+    Delivered,
+    /// The rover does not have it. It is always safe to hand it in again.
+    Unknown,
+}
+
+/// Why a record was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordRefusal {
+    /// It can never be.
+    #[error("a record is at most {MAX_RECORD_LEN} bytes")]
+    TooLong,
+    /// It can once others are delivered.
+    #[error("the queue is full, with {0} records that wait for base camp: send this again later")]
+    Full(usize),
+    /// The rover has another with its key.
+    #[error("this key was sent with other data")]
+    KeyReused,
+}
+
+/// What a rover sends in each window until it makes another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub(crate) row: Vec<u8>,
+    /// Its own report, which is also the row unless it has a gateway's answers to send.
+    sealed: Vec<u8>,
+    secret: Secret,
+    batch: Batch,
+    is_camp: bool,
+}
+
+/// What one window has brought a rover.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heard {
+    /// That of the window.
+    pub run: Run,
+    /// At base camp, every sealed report.
+    pub reports: Vec<Vec<u8>>,
+    epoch: u32,
+    offer: Offer,
+    /// Whether its own row came back. If not, an answer may be for a copy of it.
+    was_carried: bool,
+    answers: Vec<Vec<u8>>,
+}
+
+impl Heard {
+    pub(crate) fn new(
+        (epoch, run): (u32, Run),
+        offer: Offer,
+        rows: impl Iterator<Item = Vec<u8>>,
+    ) -> Heard {
+        let (mut was_carried, mut reports, mut answers) = (false, Vec::new(), Vec::new());
+        // What a rover has for its own gateway needs no air.
+        let mut sort = |row: &[u8]| match row {
+            [ANSWERS, bytes @ ..] => answers.push(bytes.to_vec()),
+            [REPORT, bytes @ ..] if offer.is_camp => {
+                reports.extend(bytes.get(..offer.sealed.len()).map(<[u8]>::to_vec));
+            }
+            _ => {}
+        };
+        for row in rows {
+            was_carried |= row == offer.row;
+            (row != offer.row).then(|| sort(&row));
+        }
+        if offer.is_camp {
+            (offer.row[0] == ANSWERS).then(|| sort(&offer.row));
+            reports.push(offer.sealed.clone());
+        }
+        Heard {
+            was_carried: was_carried || offer.is_camp,
+            run,
+            reports,
+            epoch,
+            offer,
+            answers,
+        }
+    }
+}
+
+/// One start of a rover. The invariants: no record leaves before it is delivered, and batches hold whole records.
+#[derive(Clone)]
+pub struct Reporter {
+    station: StationId,
+    /// Moves on with each report, so that none can be opened with it afterwards.
+    seed: [u8; 32],
+    /// Tells its answers from another gateway's.
+    tag: u16,
+    next_symbol: u16,
+    records: VecDeque<Record>,
+    /// That before each record, and after the last.
+    points: VecDeque<u64>,
+    /// So many of the records, the first.
+    delivered: usize,
+    batch: Range<usize>,
+    encoder: Option<(Batch, usize, SourceBlockEncoder)>,
+    /// The records by which it next goes back.
+    step: usize,
+    sent: VecDeque<(Run, Secret, Batch)>,
+    /// By tag: whether each has saved the batch, and the windows since its last answer.
+    gateways: BTreeMap<u16, (bool, usize)>,
+    acknowledgement: Option<Acknowledgement>,
+    /// Whether a gateway reads its windows.
+    pub is_camp: bool,
+    /// The latest run whose report a gateway has answered.
+    pub last_heard: Option<Run>,
+}
+
+impl Reporter {
+    /// With the records that were `saved`, in the order of their places. The `seed` must be fresh and secret.
+    pub fn new(station: StationId, seed: [u8; 32], saved: Vec<Queued>, at: Progress) -> Self {
+        let drawn = blake3::keyed_hash(&seed, b"start");
+        let drawn = drawn.as_bytes().as_chunks().0;
+        let mut it = Reporter {
+            station,
+            seed,
+            tag: u16::from_le_bytes(drawn[0]),
+            next_symbol: u16::from_le_bytes(drawn[1]),
+            records: VecDeque::new(),
+            points: [saved.first().map_or(ORIGIN, |it| it.after)].into(),
+            delivered: 0,
+            batch: 0..0,
+            encoder: None,
+            step: 1,
+            sent: VecDeque::new(),
+            gateways: BTreeMap::new(),
+            acknowledgement: None,
+            is_camp: false,
+            last_heard: None,
+        };
+        saved.into_iter().for_each(|queued| it.add(queued));
+        let [delivered, start, end] = at.0.map(|at| it.points.iter().position(|&it| it == at));
+        it.delivered = delivered.unwrap_or(0);
+        let start = start.unwrap_or(it.delivered).min(it.delivered);
+        it.batch = start..end.unwrap_or(start).max(start);
+        it
+    }
+
+    /// What to save of a client's record before it is [added](Self::add). None if the rover has it already.
+    pub fn admit(
+        &self,
+        key: String,
+        data: Vec<u8>,
+        run: Run,
+    ) -> Result<Option<Queued>, RecordRefusal> {
+        let (waiting, bytes) = self.waiting();
+        match self.records.iter().find(|it| it.key == key) {
+            _ if data.len() > MAX_RECORD_LEN => Err(RecordRefusal::TooLong),
+            Some(known) if known.data == data => Ok(None),
+            Some(_) => Err(RecordRefusal::KeyReused),
+            None if waiting >= WAITING_RECORDS || bytes + data.len() > WAITING_BYTES => {
+                Err(RecordRefusal::Full(waiting))
+            }
+            None => {
+                let next = self.records.back().map_or(0, |it| it.place + 1);
+                let (place, after) = (next.max(run << 12), self.points[self.records.len()]);
+                let record = Record { key, data, place };
+                Ok(Some(Queued { after, record }))
+            }
+        }
+    }
+
+    /// Takes a record that is on the disk.
+    pub fn add(&mut self, Queued { record, .. }: Queued) {
+        (self.points).push_back(record.point(self.points[self.records.len()]));
+        self.records.push_back(record);
+    }
+
+    /// That of the record with this `key`, and the bytes of its data.
+    pub fn fate(&self, key: &str) -> (RecordFate, usize) {
+        match self.records.iter().enumerate().find(|it| it.1.key == key) {
+            None => (RecordFate::Unknown, 0),
+            Some((nth, it)) if nth < self.delivered => (RecordFate::Delivered, it.data.len()),
+            Some((_, it)) => (RecordFate::Waiting, it.data.len()),
+        }
+    }
+
+    /// The records that wait, and the bytes of their data.
+    pub fn waiting(&self) -> (usize, usize) {
+        let waiting = self.records.range(self.delivered..);
+        (waiting.len(), waiting.map(|it| it.data.len()).sum())
+    }
+
+    /// For the next start.
+    pub fn progress(&self) -> Progress {
+        Progress([self.delivered, self.batch.start, self.batch.end].map(|it| self.points[it]))
+    }
+
+    /// Takes its gateway's answers, which the next offer carries.
+    pub fn acknowledge(&mut self, acknowledgement: Acknowledgement) {
+        self.acknowledgement = Some(acknowledgement);
+    }
+
+    /// Its next, in a `fleet` whose base camp has the public key `camp`. None if that is no key.
+    pub fn offer(&mut self, fleet: &Fleet, camp: &[u8; 32], condition: Condition) -> Option<Offer> {
+        let symbol_len = fleet.class().reports;
+        if self.batch.is_empty() {
+            self.begin_batch(
+                self.batch.start,
+                BATCH_SYMBOLS * answers::pages(fleet) * symbol_len,
+            );
+        }
+        let waiting = self.waiting().0 as u16;
+        let (batch, symbol) = self.next_symbol(symbol_len);
+        let report = Report {
+            station: self.station,
+            condition: Condition {
+                waiting,
+                ..condition
+            },
+            is_oldest: self.batch.start == 0,
+            batch,
+            symbol,
+            pad: 0,
+        };
+        let seed = blake3::derive_key("quiet-mesh report", &self.seed);
+        self.seed = blake3::derive_key("quiet-mesh next report", &self.seed);
+        let (sealed, secret) = report.seal(camp, seed)?;
+        assert_eq!(sealed.len(), SEALING_LEN + HEAD_LEN + symbol_len);
+        let mut row = match &self.acknowledgement {
+            Some(it) => [&[ANSWERS], &it.pack(fleet, self.tag)[..]].concat(),
+            None => [&[REPORT], &sealed[..]].concat(),
+        };
+        row.resize(fleet.class().report_row_len() - TAG_LEN, 0);
+        Some(Offer {
+            row,
+            sealed,
+            secret,
+            batch,
+            is_camp: self.is_camp,
+        })
+    }
+
+    /// A long record does not hold up the short ones before it.
+    fn begin_batch(&mut self, start: usize, room: usize) {
+        let (mut end, mut bytes) = (start, 0);
+        for it in self.records.range(start..) {
+            let len = it.key.len() + it.data.len();
+            if bytes >= room || end > start && len > room || end - start == KEPT_RECORDS {
+                break;
+            }
+            (end, bytes) = (end + 1, bytes + len);
+        }
+        self.batch = start..end;
+        self.gateways.values_mut().for_each(|it| it.0 = false);
+    }
+
+    fn next_symbol(&mut self, symbol_len: usize) -> (Batch, (u16, Vec<u8>)) {
+        let [after, upto] = [self.batch.start, self.batch.end].map(|it| self.points[it]);
+        let mut batch = Batch {
+            after,
+            upto,
+            len: 0,
+        };
+        (self.encoder).take_if(|it| (it.0.after, it.0.upto, it.1) != (after, upto, symbol_len));
+        if self.batch.is_empty() {
+            return (batch, (0, vec![0; symbol_len]));
+        }
+        let (batch, _, encoder) = self.encoder.get_or_insert_with(|| {
+            let records = Vec::from_iter(self.records.range(self.batch.clone()));
+            let mut bytes = postcard::to_allocvec(&records).expect("plain data");
+            batch.len = bytes.len();
+            let (code, len) = batch.code(symbol_len);
+            bytes.resize(len, 0);
+            (batch, symbol_len, SourceBlockEncoder::new(0, &code, &bytes))
+        });
+        self.next_symbol = self.next_symbol.wrapping_add(1);
+        let symbol = encoder.repair_packets(self.next_symbol.into(), 1).remove(0);
+        (*batch, (self.next_symbol, symbol.split().1))
+    }
+
+    /// Takes a window of `fleet`. Returns the places of the records that it no longer keeps.
+    pub fn hear(&mut self, fleet: &Fleet, heard: &Heard) -> Vec<u64> {
+        let (offer, patience) = (&heard.offer, PATIENCE * answers::pages(fleet));
+        if heard.was_carried && heard.epoch == fleet.epoch() {
+            self.sent.retain(|it| it.0 < heard.run);
+            (self.sent).push_back((heard.run, offer.secret, offer.batch));
+            (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
+        }
+        (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
+        self.gateways.values_mut().for_each(|it| it.1 += 1);
+        self.gateways.retain(|_, it| it.1 <= patience);
+        let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
+        let mut is_behind = false;
+        for (row, &(run, secret, batch)) in
+            (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
+        {
+            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, secret))
+            {
+                let gateway = self.gateways.entry(tag).or_default();
+                (gateway.1, self.last_heard) = (0, self.last_heard.max(Some(run)));
+                if own == [batch.after, batch.upto] {
+                    gateway.0 = verdict == Verdict::Saved;
+                    is_behind |= verdict == Verdict::Behind;
+                }
+            }
+        }
+        let saved = self.gateways.values().filter(|it| it.0).count();
+        if saved > 0 {
+            self.delivered = self.delivered.max(self.batch.end);
+        }
+        // An empty batch is made afresh with the next offer.
+        if is_behind {
+            let start = self.batch.start.saturating_sub(self.step);
+            (self.batch, self.step) = (start..start, 2 * self.step.min(KEPT_RECORDS));
+        } else if saved > 0 && saved == self.gateways.len() {
+            (self.batch, self.step) = (self.batch.end..self.batch.end, 1);
+        }
+        self.forget()
+    }
+
+    fn forget(&mut self) -> Vec<u64> {
+        let kept = self.records.range(..self.delivered);
+        let (mut bytes, mut places) = (kept.map(|it| it.data.len()).sum::<usize>(), Vec::new());
+        while (bytes > KEPT_BYTES || self.delivered > KEPT_RECORDS) && self.batch.start > 0 {
+            let (record, _) = (self.records.pop_front(), self.points.pop_front());
+            let record = record.expect("one is before the batch");
+            (bytes, self.delivered) = (bytes - record.data.len(), self.delivered - 1);
+            self.batch = self.batch.start - 1..self.batch.end - 1;
+            places.push(record.place);
+        }
+        places
+    }
+}

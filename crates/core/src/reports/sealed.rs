@@ -1,0 +1,206 @@
+//! A report's bytes, sealed to base camp's key with HPKE (RFC 9180) under a fresh key of the rover's.
+
+use alloc::vec::Vec;
+use core::convert::Infallible;
+
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256 as X25519;
+use hpke::rand_core::{TryCryptoRng, TryRng, utils};
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use raptorq::ObjectTransmissionInformation;
+
+use super::{Alarms, Condition, Position, Record};
+use crate::fleet::hash;
+use crate::fleet::lengths::reports::HEAD_LEN;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::{Run, StationId};
+
+const INFO: &[u8] = b"quiet-mesh report 1";
+const PAD: &[u8] = b"answer";
+
+/// The widths of the fields of a report's head, in the order of [`Report::fields`].
+const WIDTHS: [u32; 13] = [16, 2, 32, 32, 20, 7, 8, 13, 48, 48, 19, 1, 16];
+
+/// What a position's numbers count.
+const A_DEGREE: f64 = 1e7;
+const A_METRE: f64 = 1e2;
+
+/// The point before a rover's first record.
+pub(super) const ORIGIN: u64 = 0;
+
+/// Opens every report. Only a gateway at base camp has it.
+pub struct CampKey(<X25519 as Kem>::PrivateKey);
+
+/// One rover's, in one window.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Report {
+    /// That rover.
+    pub station: StationId,
+    /// How it is.
+    pub condition: Condition,
+    pub(super) batch: Batch,
+    /// Whether the rover keeps no record before that.
+    pub(super) is_oldest: bool,
+    /// One symbol of the batch, after its number.
+    pub(super) symbol: (u16, Vec<u8>),
+    /// What hides its answer.
+    pub(super) pad: u8,
+}
+
+/// The records between two points. There may be none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Batch {
+    pub after: u64,
+    pub upto: u64,
+    pub len: usize,
+}
+
+/// What a report's two ends share. It hides the answer from all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Secret([u8; 16]);
+
+impl Secret {
+    /// From 0 to 2. A report may be sent in several runs.
+    pub fn pad(self, run: Run) -> u8 {
+        (u64::from_le_bytes(hash(&(self.0, run)).as_chunks().0[0]) % 3) as u8
+    }
+}
+
+impl Record {
+    /// Its point, if it follows the point `after`.
+    pub(super) fn point(&self, after: u64) -> u64 {
+        u64::from_le_bytes(hash(&(after, self.id())).as_chunks().0[0]) >> 16
+    }
+}
+
+impl Batch {
+    /// Its code, and its length when padded to symbols of `symbol_len` bytes.
+    pub fn code(self, symbol_len: usize) -> (ObjectTransmissionInformation, usize) {
+        let len = self.len.next_multiple_of(symbol_len);
+        let code = ObjectTransmissionInformation::new(len as u64, symbol_len as u16, 1, 1, 1);
+        (code, len)
+    }
+}
+
+impl CampKey {
+    /// None unless there are 32 `bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Option<CampKey> {
+        Deserializable::from_bytes(bytes).ok().map(CampKey)
+    }
+
+    /// What every rover holds.
+    pub fn public(&self) -> [u8; 32] {
+        X25519::sk_to_pk(&self.0).to_bytes().into()
+    }
+
+    /// The report that was `sealed` to it, and heard in `run`.
+    pub fn open(&self, run: Run, sealed: &[u8]) -> Option<Report> {
+        let (fresh, text) = sealed.split_at_checked(32)?;
+        let fresh = Deserializable::from_bytes(fresh).ok()?;
+        let setup = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519>;
+        let mut context = setup(&OpModeR::Base, &self.0, &fresh, INFO).ok()?;
+        let (text, mut secret) = (context.open(text, &[]).ok()?, Secret::default());
+        context.export(PAD, &mut secret.0).ok()?;
+        Report::parse(&text, secret.pad(run))
+    }
+}
+
+impl Report {
+    /// None if `camp` is no public key. The `seed` must be fresh and secret.
+    pub(super) fn seal(&self, camp: &[u8; 32], seed: [u8; 32]) -> Option<(Vec<u8>, Secret)> {
+        let mut head = [0; HEAD_LEN];
+        let mut bits = BitWriter::new(&mut head);
+        for (value, width) in self.fields().into_iter().zip(WIDTHS) {
+            bits.put(value.min((1 << width) - 1), width);
+        }
+        let camp = Deserializable::from_bytes(camp).ok()?;
+        let random = &mut Seeded(blake3::Hasher::new_keyed(&seed).finalize_xof());
+        let setup = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>;
+        let (fresh, mut context) = setup(&OpModeS::Base, &camp, INFO, random).ok()?;
+        let text = context.seal(&[&head, &self.symbol.1[..]].concat(), &[]);
+        let mut secret = Secret::default();
+        context.export(PAD, &mut secret.0).ok()?;
+        Some(([&fresh.to_bytes()[..], &text.ok()?].concat(), secret))
+    }
+
+    fn fields(&self) -> [u64; 13] {
+        let (condition, batch) = (self.condition, self.batch);
+        let (frame, numbers) = match condition.position {
+            None => (0, [0.0; 2]),
+            Some(Position::Degrees { lat, lon }) => (1, [lat, lon].map(|it| it * A_DEGREE)),
+            Some(Position::Metres { x_m, y_m }) => (2, [x_m, y_m].map(|it| it * A_METRE)),
+        };
+        let [first, second] = numbers.map(|it| (libm::round(it) as i32).cast_unsigned().into());
+        [
+            self.station.into(),
+            frame,
+            first,
+            second,
+            condition.position_age_s.into(),
+            condition.battery.map_or(u64::MAX, u64::from),
+            condition.alarms.0.into(),
+            condition.waiting.into(),
+            batch.after,
+            batch.upto,
+            batch.len as u64,
+            self.is_oldest.into(),
+            self.symbol.0.into(),
+        ]
+    }
+
+    fn parse(text: &[u8], pad: u8) -> Option<Report> {
+        let (head, symbol) = text.split_at_checked(HEAD_LEN)?;
+        let mut bits = BitReader::new(head);
+        let fields = WIDTHS.map(|width| bits.take(width).expect("the head holds them"));
+        let [station, frame, first, second, age_s, battery, rest @ ..] = fields;
+        let [alarms, waiting, after, upto, len, is_oldest, number] = rest;
+        let in_units = |unit: f64| [first, second].map(|it| f64::from(it as i32) / unit);
+        let ([lat, lon], [x_m, y_m]) = (in_units(A_DEGREE), in_units(A_METRE));
+        let positions = [
+            Position::Degrees { lat, lon },
+            Position::Metres { x_m, y_m },
+        ];
+        let [least, most] = super::REPORT_BYTES;
+        (least..=most).contains(&symbol.len()).then(|| Report {
+            station: station as StationId,
+            condition: Condition {
+                position: positions.get((frame as usize).wrapping_sub(1)).copied(),
+                position_age_s: age_s as u32,
+                battery: Some(battery as u8).filter(|&it| it <= 100),
+                alarms: Alarms(alarms as u8),
+                waiting: waiting as u16,
+            },
+            batch: Batch {
+                after,
+                upto,
+                len: len as usize,
+            },
+            is_oldest: is_oldest == 1,
+            symbol: (number as u16, symbol.to_vec()),
+            pad,
+        })
+    }
+}
+
+/// The core has no randomness of its own.
+struct Seeded(blake3::OutputReader);
+
+impl TryCryptoRng for Seeded {}
+
+impl TryRng for Seeded {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        utils::next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        utils::next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.0.fill(bytes);
+        Ok(())
+    }
+}

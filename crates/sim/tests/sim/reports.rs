@@ -1,0 +1,414 @@
+//! Reports and records in the window, from each rover's `Reporter` to base camp's `Assembler`s.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quiet_mesh_core::reports::{
+    Acknowledgement, Assembler, CampKey, Condition, Position, Progress, Queued, Record, RecordFate,
+    RecordRefusal, Reporter,
+};
+use quiet_mesh_core::{Census, Event, PhaseKind, Run, Slot, StationId};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_sim::air::Reception;
+use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
+use rand::prelude::*;
+
+use crate::announcements::noise;
+use crate::fence::{canyon, relays};
+use crate::roots::impair;
+
+const KEY: [u8; 32] = [7; 32];
+
+/// A fleet, and what its daemons and gateways do for reports.
+struct Crew {
+    sim: Sim,
+    rovers: Vec<Rover>,
+    gateways: BTreeMap<StationId, Gateway>,
+    starts: u64,
+}
+
+struct Rover {
+    reporter: Reporter,
+    disk: (Vec<Queued>, Progress),
+}
+
+#[derive(Clone, Default)]
+struct Gateway {
+    assemblers: BTreeMap<StationId, Assembler>,
+    records: BTreeMap<StationId, Vec<Record>>,
+    conditions: BTreeMap<StationId, Condition>,
+    gaps: usize,
+}
+
+fn condition(id: StationId) -> Condition {
+    let (lat, lon) = (f64::from(id) / 16.0, -112.25);
+    Condition {
+        position: (id > 0).then_some(Position::Degrees { lat, lon }),
+        battery: (id > 0).then_some((id % 101) as u8),
+        ..Condition::default()
+    }
+}
+
+impl Crew {
+    fn new(scenario: &Scenario, bytes: usize, camps: &[StationId]) -> Crew {
+        let mut scenario = scenario.clone();
+        scenario.class.reports = bytes;
+        let rover = |id| Rover {
+            reporter: Reporter::new(
+                id,
+                *blake3::hash(&id.to_le_bytes()).as_bytes(),
+                vec![],
+                Progress::default(),
+            ),
+            disk: Default::default(),
+        };
+        Crew {
+            sim: Sim::new(&player::setup(&scenario, Arc::new(Census), 1).unwrap()),
+            rovers: scenario.rovers().into_iter().map(rover).collect(),
+            gateways: camps.iter().map(|&id| (id, Gateway::default())).collect(),
+            starts: 0,
+        }
+    }
+
+    fn submit(&mut self, id: StationId, key: &str, data: Vec<u8>) -> Result<(), RecordRefusal> {
+        let (rover, run) = (&mut self.rovers[usize::from(id)], self.sim.next_block().0);
+        if let Some(queued) = rover.reporter.admit(key.into(), data, run)? {
+            rover.disk.0.push(queued.clone());
+            rover.reporter.add(queued);
+        }
+        Ok(())
+    }
+
+    fn fate(&self, id: StationId, key: &str) -> RecordFate {
+        self.rovers[usize::from(id)].reporter.fate(key).0
+    }
+
+    fn restart(&mut self, id: StationId) {
+        self.starts += 1;
+        let (rover, seed) = (
+            &mut self.rovers[usize::from(id)],
+            blake3::hash(&self.starts.to_le_bytes()),
+        );
+        rover.reporter = Reporter::new(id, seed.into(), rover.disk.0.clone(), rover.disk.1);
+        self.sim.restart(id).unwrap();
+    }
+
+    fn play(&mut self, probe: &mut impl Probe) {
+        let (fleet, key) = (self.sim.fleet().clone(), CampKey::from_bytes(&KEY).unwrap());
+        for (id, rover) in (0..).zip(&mut self.rovers) {
+            rover.reporter.is_camp = self.gateways.contains_key(&id);
+            let offer = rover.reporter.offer(&fleet, &key.public(), condition(id));
+            self.sim[id].node.offer_report(offer.unwrap());
+        }
+        self.sim.play_run(probe);
+        for (id, event) in self.sim.take_events() {
+            let Event::Window(heard) = event else {
+                continue;
+            };
+            let Rover { reporter, disk } = &mut self.rovers[usize::from(id)];
+            let dropped = reporter.hear(&fleet, &heard);
+            disk.0.retain(|it| !dropped.contains(&it.record.place));
+            disk.1 = reporter.progress();
+            if let Some(gateway) = self.gateways.get_mut(&id) {
+                reporter.acknowledge(gateway.take(&key, heard.run, &heard.reports));
+            }
+        }
+    }
+
+    /// The keys of a rover's records at a gateway.
+    fn keys(&self, camp: StationId, id: StationId) -> Vec<&str> {
+        let records = self.gateways[&camp].records.get(&id).into_iter().flatten();
+        records.map(|it| &*it.key).collect()
+    }
+
+    #[track_caller]
+    fn play_until(&mut self, runs: Run, is_done: impl Fn(&Crew) -> bool) {
+        let mut runs = 0..runs;
+        while !is_done(self) {
+            runs.next().expect("it takes no more runs");
+            self.play(&mut ());
+        }
+    }
+}
+
+impl Gateway {
+    fn take(&mut self, key: &CampKey, run: Run, reports: &[Vec<u8>]) -> Acknowledgement {
+        let answers = reports.iter().map(|sealed| {
+            let report = key.open(run, sealed).unwrap();
+            let taken = self
+                .assemblers
+                .entry(report.station)
+                .or_default()
+                .take(&report);
+            let records = self.records.entry(report.station).or_default();
+            for record in taken.records {
+                if records.iter().all(|it| it.id() != record.id()) {
+                    records.push(record);
+                }
+            }
+            self.conditions.insert(report.station, report.condition);
+            self.gaps += usize::from(taken.has_gap);
+            taken.answer
+        });
+        Acknowledgement::new(run, answers)
+    }
+}
+
+#[test]
+fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
+    for bytes in [16, 128, 3_800] {
+        let mut crew = Crew::new(&canyon(30, 3_000.0, 1), bytes, &[29]);
+        (0..30).for_each(|id| crew.submit(id, "k", vec![id as u8; 5]).unwrap());
+        crew.play(&mut ());
+        for id in 0..30 {
+            let waiting = Condition {
+                waiting: 1,
+                ..condition(id)
+            };
+            assert_eq!(
+                crew.gateways[&29].conditions.get(&id),
+                Some(&waiting),
+                "{bytes}"
+            );
+            assert_eq!(crew.fate(id, "k"), RecordFate::Waiting);
+        }
+        crew.play_until(2, |it| {
+            (0..30).all(|id| it.fate(id, "k") == RecordFate::Delivered)
+        });
+        assert!((0..30).all(|id| crew.gateways[&29].records[&id][0].data == [id as u8; 5]));
+        assert_eq!(crew.sim[0].decision(0).unwrap().result["count"], 30);
+    }
+}
+
+/// The share of their room that rovers deliver, with a fresh 5% of the stations down and a tenth of frames lost.
+fn share_of_room(scenario: &Scenario, runs: usize) -> f64 {
+    let (mut crew, rng) = (
+        Crew::new(scenario, 128, &[0]),
+        &mut SmallRng::seed_from_u64(1),
+    );
+    let (rovers, stations) = (crew.rovers.len() as StationId, scenario.stations.len());
+    impair(&mut crew.sim, scenario, |_, _| 0.1);
+    for id in 0..rovers {
+        (0..runs / 3).for_each(|nth| {
+            crew.submit(id, &format!("s-{nth}"), noise(nth as u64, 500))
+                .unwrap()
+        });
+    }
+    // The bytes and the runs up to each rover's latest batch, since the last is only begun.
+    let (mut done, mut up) = (vec![(0, 0); rovers.into()], vec![0; rovers.into()]);
+    for _ in 0..runs {
+        let down = (1..stations as StationId).choose_multiple(rng, stations / 20);
+        down.iter().for_each(|&id| crew.sim.crash(id));
+        crew.play(&mut ());
+        for (id, (done, up)) in (0..).zip(done.iter_mut().zip(&mut up)) {
+            *up += usize::from(crew.sim.power(id) == Power::Up);
+            let bytes = 500 * crew.keys(0, id).len();
+            *done = if bytes > done.0 { (bytes, *up) } else { *done };
+        }
+        for id in down {
+            match id < rovers {
+                true => crew.restart(id),
+                false => crew.sim.restart(id).unwrap(),
+            }
+        }
+    }
+    assert!(done.iter().all(|it| it.0 > 0));
+    let [bytes, runs] = [
+        done.iter().map(|it| it.0).sum::<usize>(),
+        done.iter().map(|it| it.1).sum(),
+    ];
+    bytes as f64 / (128 * runs) as f64
+}
+
+#[test]
+fn rovers_that_always_have_data_deliver_most_of_their_room() {
+    let share = share_of_room(&canyon(40, 3_000.0, 1), 90);
+    assert!(share > 0.85, "{share}");
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn so_they_do_in_the_main_job() {
+    for camp in [1, 40] {
+        let share = share_of_room(&canyon(800, 30_000.0, camp), 90);
+        println!("camps of {camp}: {share:.3} of their room");
+        assert!(share > 0.8);
+    }
+}
+
+/// Each of two gateways is lost, and restored from older and empty copies. Rovers lose their disks, or get older ones.
+#[test]
+fn records_arrive_whole_in_order_and_once_through_faults_at_both_ends() {
+    let scenario = canyon(10, 1_500.0, 1);
+    let (mut crew, rng) = (
+        Crew::new(&scenario, 512, &[8, 9]),
+        &mut SmallRng::seed_from_u64(2),
+    );
+    impair(&mut crew.sim, &scenario, |_, _| 0.1);
+    let (mut sent, mut backups) = (vec![Vec::new(); 8], vec![Gateway::default()]);
+    let (mut images, mut ever) = (vec![Default::default(); 8], BTreeSet::new());
+    for run in 0..260 {
+        let (id, camp) = (rng.random_range(0..8), rng.random_range(8..10));
+        let nth = usize::from(id);
+        match rng.random_range(0..20) {
+            _ if run >= 120 => _ = crew.gateways.entry(camp).or_default(),
+            0 => backups.extend(crew.gateways.remove(&camp)),
+            1 | 2 => {
+                _ = crew
+                    .gateways
+                    .insert(camp, backups.choose(rng).unwrap().clone())
+            }
+            3 => backups.extend(crew.gateways.get(&camp).cloned()),
+            4 => images[nth] = crew.rovers[nth].disk.clone(),
+            fault @ 5..=8 => {
+                crew.rovers[nth].disk = match fault {
+                    5 => Default::default(),
+                    6 => images[nth].clone(),
+                    _ => crew.rovers[nth].disk.clone(),
+                };
+                crew.restart(id);
+            }
+            9 => crew.sim.crash(id),
+            _ => sent[nth].push((
+                format!("r{run}"),
+                noise(run, [0, 90, 700, 4_000][run as usize % 4]),
+            )),
+        }
+        if run % 10 == 9 && crew.sim.power(id) == Power::Down || run == 120 {
+            (0..8).for_each(|id| crew.restart(id));
+        }
+        // A sender hands in again whatever its rover does not know.
+        for (id, sent) in (0..).zip(&sent) {
+            for (key, data) in sent {
+                crew.submit(id, key, data.clone()).unwrap();
+            }
+        }
+        crew.play(&mut ());
+        for (id, sent) in (0..).zip(&sent) {
+            for gateway in crew.gateways.values() {
+                let records = gateway.records.get(&id).into_iter().flatten();
+                let records = Vec::from_iter(records.map(|it| (it.key.clone(), it.data.clone())));
+                assert!(sent.starts_with(&records), "rover {id} in run {run}");
+                ever.extend(records.into_iter().map(|it| it.0));
+            }
+            let is_told = |it: &&(String, _)| crew.fate(id, &it.0) == RecordFate::Delivered;
+            assert!(sent.iter().filter(is_told).all(|it| ever.contains(&it.0)));
+        }
+    }
+    for (id, sent) in (0..).zip(&sent) {
+        let keys = Vec::from_iter(sent.iter().map(|it| &*it.0));
+        assert_eq!([crew.keys(8, id), crew.keys(9, id)], [keys.clone(), keys]);
+        assert!(
+            sent.iter()
+                .all(|it| crew.fate(id, &it.0) == RecordFate::Delivered)
+        );
+    }
+}
+
+#[test]
+fn a_full_queue_refuses_and_a_gateway_is_told_of_what_the_rover_no_longer_keeps() {
+    let mut crew = Crew::new(&canyon(3, 600.0, 1), 3_800, &[0]);
+    let submit = |crew: &mut Crew, nth, len| crew.submit(1, &format!("{nth}"), noise(nth, len));
+    assert_eq!(submit(&mut crew, 0, 65_537), Err(RecordRefusal::TooLong));
+    (0..16).for_each(|nth| submit(&mut crew, nth, 65_536).unwrap());
+    assert_eq!(submit(&mut crew, 16, 1), Err(RecordRefusal::Full(16)));
+    assert_eq!(submit(&mut crew, 15, 1), Err(RecordRefusal::KeyReused));
+    submit(&mut crew, 15, 65_536).unwrap();
+    crew.play_until(120, |it| it.fate(1, "5") == RecordFate::Delivered);
+    assert_eq!(
+        (crew.fate(1, "1"), crew.gateways[&0].gaps),
+        (RecordFate::Unknown, 0)
+    );
+    submit(&mut crew, 16, 1).unwrap();
+    crew.gateways.insert(0, Gateway::default());
+    crew.play_until(50, |it| !it.keys(0, 1).is_empty());
+    assert_eq!((crew.keys(0, 1)[0], crew.gateways[&0].gaps), ("2", 1));
+}
+
+#[test]
+fn reports_need_a_path_and_no_quorum() {
+    let scenario = canyon(40, 12_000.0, 1);
+    let west = scenario.west_to_east(quiet_mesh_core::Role::Rover);
+    let (mut crew, relays) = (Crew::new(&scenario, 64, &[west[3]]), relays(&scenario));
+    relays[relays.len() / 3..]
+        .iter()
+        .for_each(|&id| crew.sim.crash(id));
+    crew.submit(west[0], "k", vec![1; 100]).unwrap();
+    crew.play_until(5, |it| it.fate(west[0], "k") == RecordFate::Delivered);
+    assert!(crew.sim[west[0]].decision(0).is_none());
+}
+
+/// What the posts hear, and what the relays do.
+#[derive(Default, PartialEq)]
+struct Tap {
+    heard: Vec<(Run, Slot, u16, usize)>,
+    plans: Vec<quiet_mesh_core::Plan>,
+    ones: [usize; 2],
+    /// The control. These have no data, and so leave their frames out of the window.
+    idle: Vec<StationId>,
+    rovers_frames: Vec<(Run, Slot, StationId, usize)>,
+}
+
+impl Probe for Tap {
+    fn plans(&mut self, block: Block<'_>) {
+        self.plans.extend_from_slice(&block.plans[40..]);
+        if block.layout.kind == PhaseKind::Contest && block.layout.frame_len > 100 {
+            (self.idle.iter()).for_each(|&id| block.plans[usize::from(id)].clear());
+        }
+    }
+
+    fn frame(&mut self, run: Run, it: Reception<'_>, frame: &mut [u8]) {
+        (self.heard).extend(
+            it.posts
+                .iter()
+                .map(|&post| (run, it.slot, post, frame.len())),
+        );
+        (self.rovers_frames).extend((it.speaker < 40).then_some((
+            run,
+            it.slot,
+            it.speaker,
+            frame.len(),
+        )));
+        self.ones[0] += frame
+            .iter()
+            .map(|it| it.count_ones() as usize)
+            .sum::<usize>();
+        self.ones[1] += 8 * frame.len();
+    }
+}
+
+#[test]
+fn twins_sound_alike_whoever_is_on_or_has_data_and_wherever_base_camp_is() {
+    let mut scenario = canyon(40, 3_000.0, 1);
+    scenario.posts = scenario.stations.iter().map(|it| it.place).collect();
+    let play = |step: usize, busy: usize, camps: &[StationId], is_control: bool| {
+        let (mut crew, mut tap) = (Crew::new(&scenario, 128, camps), Tap::default());
+        impair(&mut crew.sim, &scenario, |_, _| 0.1);
+        (0..40)
+            .filter(|id| usize::from(*id) % step > 0)
+            .for_each(|id| crew.sim.crash(id));
+        for id in 0..40 {
+            match usize::from(id) < busy {
+                true => crew
+                    .submit(id, "k", noise(1, 60 * usize::from(id)))
+                    .unwrap(),
+                false => tap.idle.extend(is_control.then_some(id)),
+            }
+        }
+        (0..4).for_each(|_| crew.play(&mut tap));
+        assert!((tap.ones[0] as f64 / tap.ones[1] as f64 - 0.5).abs() < 1e-3);
+        assert!(busy == 0 || crew.fate(0, "k") == RecordFate::Delivered);
+        tap
+    };
+    let idle = play(1, 0, &[], false);
+    for (step, busy, camps) in [(1, 40, &[0][..]), (1, 3, &[39, 20]), (13, 40, &[13])] {
+        let twin = play(step, busy, camps, false);
+        assert!(
+            twin.heard == idle.heard && twin.plans == idle.plans,
+            "{step} {busy}"
+        );
+        // Nor does a stolen relay hear a difference in its cell.
+        assert!(step > 1 || twin.rovers_frames == idle.rovers_frames);
+    }
+    assert!(play(1, 3, &[0], true).rovers_frames != idle.rovers_frames);
+}
