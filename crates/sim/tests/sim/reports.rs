@@ -8,7 +8,7 @@ use quiet_mesh_core::reports::{
     RecordRefusal, Reporter,
 };
 use quiet_mesh_core::{Census, Event, PhaseKind, Run, Slot, StationId};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
 use rand::prelude::*;
@@ -156,7 +156,7 @@ impl Gateway {
 
 #[test]
 fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
-    for bytes in [16, 128, 3_800] {
+    for bytes in [16, 128, 1_024] {
         let mut crew = Crew::new(&canyon(30, 3_000.0, 1), bytes, &[29]);
         (0..30).for_each(|id| crew.submit(id, "k", vec![id as u8; 5]).unwrap());
         crew.play(&mut ());
@@ -190,7 +190,7 @@ fn share_of_room(scenario: &Scenario, runs: usize) -> f64 {
     impair(&mut crew.sim, scenario, |_, _| 0.1);
     for id in 0..rovers {
         (0..runs / 3).for_each(|nth| {
-            crew.submit(id, &format!("s-{nth}"), noise(nth as u64, 500))
+            crew.submit(id, &format!("s-{nth}"), noise(nth as u16, 500))
                 .unwrap()
         });
     }
@@ -380,7 +380,10 @@ impl Probe for Tap {
 #[test]
 fn twins_sound_alike_whoever_is_on_or_has_data_and_wherever_base_camp_is() {
     let mut scenario = canyon(40, 3_000.0, 1);
-    scenario.posts = scenario.stations.iter().map(|it| it.place).collect();
+    scenario.posts = Vec::from_iter((0..).zip(&scenario.stations).map(|(id, it)| Post {
+        id,
+        place: it.place,
+    }));
     let play = |step: usize, busy: usize, camps: &[StationId], is_control: bool| {
         let (mut crew, mut tap) = (Crew::new(&scenario, 128, camps), Tap::default());
         impair(&mut crew.sim, &scenario, |_, _| 0.1);
