@@ -115,7 +115,8 @@ impl Sizing {
 
     /// Those of a contest. The window's long frames must not make an invitation last longer than a fence allows.
     pub fn rounds(&self) -> usize {
-        let round_ns = |len| self.shape.colours as u64 * self.load.radio.slot_ns(len + TAG_LEN);
+        let round_ns =
+            |len| self.shape.colours as u64 * self.load.radio.slot_ns(len + SHORT_TAG_LEN);
         let most_ns = (ROUNDS as u64 * round_ns(16)).max(QUICK_CONTEST_NS);
         match self.load.is_window {
             true => ((most_ns / round_ns(self.load.longest_row + 8)) as usize).clamp(1, ROUNDS),

@@ -4,7 +4,7 @@ use super::blocks::Timetable;
 use super::load::Load;
 use super::shape::Shape;
 use super::stage::Stage;
-use crate::TAG_LEN;
+use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::MAX_PIECES;
 
 /// No frame's head is longer.
@@ -49,7 +49,7 @@ impl Timetable {
     pub(crate) fn of_window(shape: Shape, load: Load) -> Option<Timetable> {
         // A crossing's hops cost more with long frames, and its heads with short ones. This is near the least.
         let quickest = (2 * load.window_len()).isqrt();
-        let most = load.radio.max_frame_len.checked_sub(TAG_LEN)?;
+        let most = load.radio.max_frame_len.checked_sub(SHORT_TAG_LEN)?;
         let (row, room) = (load.longest_row + 1, most.checked_sub(HEAD_LEN)?);
         let rows = (quickest.min(room) / row).max(1);
         // Half leaves room for what the text holds beside the rows.
