@@ -35,6 +35,10 @@ fn a_fence_that_carries_orders_and_an_epoch_sounds_like_one_with_no_rovers() {
     fleet.give([0], "next/announcement");
     for run in 1..=LAST_RUN {
         fleet.run(&format!("order fleet/station-5 go-{run}"));
+        fleet.run(&format!(
+            "order fleet/station-{} help-{run} --urgent",
+            run % 3
+        ));
         fleet.play_through(run);
     }
     let result = fleet.result(0, LAST_RUN);

@@ -70,6 +70,8 @@ pub(crate) struct SentOrder {
     pub last_run: Option<Run>,
     /// Each answer that differs from the one before.
     pub told: Vec<(ClockReading, ToldOrder)>,
+    /// The first run in which its addressee had it outside a result.
+    pub received: Option<Run>,
 }
 
 /// A wipe or a rollback.

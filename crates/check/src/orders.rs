@@ -78,7 +78,10 @@ fn untruth(
         ToldOrder::Carried { run } | ToldOrder::Delivered { run, .. } if lacks(run) => {
             Some("that run's result lacks it")
         }
-        ToldOrder::Delivered { run, .. } if sent.to.is_some_and(|to| missed(&to, run)) => {
+        ToldOrder::Delivered { run, .. }
+            if sent.to.is_some_and(|to| missed(&to, run))
+                && sent.received.is_none_or(|it| it as i64 > at.run) =>
+        {
             Some("its addressee lacks that run's result")
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {

@@ -287,6 +287,13 @@ pub enum RecordedEvent {
         #[serde(flatten)]
         told: ToldOrder,
     },
+    /// A station's outcome has an order that is not in its result.
+    Received {
+        station: StationId,
+        run: Run,
+        from: StationId,
+        text: String,
+    },
     /// A client first saw this outcome. The clock is read after the answer.
     Seen { station: StationId, run: Run },
     /// A station said that a run has not ended. The clock is read before the question.

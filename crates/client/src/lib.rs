@@ -14,6 +14,7 @@
 
 #![warn(missing_docs)]
 
+mod carried_order;
 mod client;
 mod delivery;
 mod dropped;
@@ -29,6 +30,7 @@ mod submission;
 mod total;
 mod transport;
 
+pub use carried_order::CarriedOrder;
 pub use client::Client;
 pub use delivery::Delivery;
 pub use dropped::{DroppedInput, DroppedPage, Settlement};
@@ -37,7 +39,7 @@ pub use events::RunEvents;
 pub use jiff::Timestamp;
 pub use keys::KeyPage;
 pub use last_seen::LastSeen;
-pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
+pub use orders::{NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{
     Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, TotalFate, TotalReport, Tracked,
 };

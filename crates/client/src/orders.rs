@@ -5,11 +5,11 @@ mod notes;
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Numbering, OrderId, Run, StationId};
+use quiet_mesh_core::{OrderId, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::RETRY_PAUSE;
-use crate::{Client, Error, RunReport};
+use crate::{CarriedOrder, Client, Error, RunReport};
 
 /// The body of `POST /v1/orders`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct NewOrder {
     /// No later run carries it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_run: Option<Run>,
+    /// It goes ahead of all others, and also in runs that abort. Its text may have 200 bytes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub urgent: bool,
     /// An idempotency key: the same order again is then carried once.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
@@ -51,6 +54,9 @@ pub struct OrderReport {
     /// Its rank among the station's orders with that `given`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub place: Option<u32>,
+    /// The last run that spread an open urgent order to the rovers in reach, and had it in no result here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heard: Option<Run>,
 }
 
 /// How an order stands at its sender.
@@ -84,38 +90,6 @@ pub enum OrderStatus {
     NoRecord,
 }
 
-/// An order in a run's result.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CarriedOrder {
-    /// The run.
-    #[serde(default)]
-    pub run: Run,
-    /// With `from`, it names the order.
-    pub id: OrderId,
-    /// The sender.
-    pub from: StationId,
-    /// The rover that it is for, or none for all.
-    pub to: Option<StationId>,
-    /// The message.
-    pub text: String,
-    /// The first run that could have carried it. Results from before 0.2.0 lack it.
-    pub given: Option<Run>,
-    /// How many orders its sender took before it with the same `given`.
-    #[serde(default)]
-    pub place: u32,
-    /// The last run that could carry it.
-    pub last_run: Option<Run>,
-    /// In an inbox, the runs that have ended since it was given.
-    pub age: Option<Run>,
-    /// In an inbox, whether a run after its last has ended.
-    #[serde(default)]
-    pub expired: bool,
-    /// In an inbox, whether the station could not confirm the time. The order may then be older than
-    /// `age` says, and have expired.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub stale: bool,
-}
-
 impl OrderStatus {
     /// Whether there is nothing more to send or to wait for.
     pub fn is_over(self) -> bool {
@@ -133,30 +107,6 @@ impl OrderStatus {
     }
 }
 
-impl CarriedOrder {
-    /// What is the same each time that a run carries it.
-    pub fn identity(&self) -> Self {
-        CarriedOrder {
-            run: 0,
-            given: None,
-            place: 0,
-            last_run: None,
-            stale: false,
-            ..self.clone().aged(None, &Numbering::default())
-        }
-    }
-
-    /// With its age once `last_run` has ended.
-    pub fn aged(self, last_run: Option<Run>, numbering: &Numbering) -> Self {
-        let age = self.given.zip(last_run);
-        CarriedOrder {
-            age: age.map(|(given, last)| numbering.count(given..last + 1).0),
-            expired: self.last_run.is_some() && self.last_run < last_run,
-            ..self
-        }
-    }
-}
-
 impl NewOrder {
     /// An order with a random key.
     pub fn new(text: impl Into<String>, to: Option<StationId>) -> Self {
@@ -165,6 +115,7 @@ impl NewOrder {
             text,
             to,
             last_run: None,
+            urgent: false,
             key,
             given: None,
             place: None,
@@ -182,10 +133,19 @@ impl RunReport {
         orders
     }
 
-    /// Those that are for this station, or for all.
+    /// The urgent ones among those and the [received](Self::received), whoever they are for.
+    pub fn urgent(&self) -> impl Iterator<Item = CarriedOrder> {
+        self.all_orders().filter(|order| order.urgent)
+    }
+
+    /// Those of both that are for this station, or for all.
     pub fn inbox(&self) -> impl Iterator<Item = CarriedOrder> {
         let is_mine = |order: &CarriedOrder| order.to.is_none_or(|to| to == self.station);
-        self.orders().into_iter().filter(is_mine)
+        self.all_orders().filter(is_mine)
+    }
+
+    fn all_orders(&self) -> impl Iterator<Item = CarriedOrder> {
+        self.received.iter().cloned().chain(self.orders())
     }
 }
 

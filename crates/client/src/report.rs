@@ -6,7 +6,7 @@ use quiet_mesh_core::{Decision, Field, FieldKind, Outcome, Run, Slot, Stall, Sta
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::RosterEntry;
+use crate::{CarriedOrder, RosterEntry};
 
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,10 @@ pub struct RunReport {
     /// What the others decided in a run that this station did not commit, if it has heard since.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub learned: Option<Decision>,
+    /// The orders that reached the station in this run and are not in its result: urgent ones, also in an
+    /// abort, and its own from runs that it missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub received: Vec<CarriedOrder>,
     /// Whether it was asked for as the latest, of a station that could not confirm the time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
@@ -164,6 +168,7 @@ impl RunReport {
             counted: None,
             recovery: None,
             learned: None,
+            received: Vec::new(),
             stale: false,
         }
     }
@@ -184,7 +189,10 @@ impl RunReport {
                 .collect()
         };
         let (excluded, result) = outcome.decision.map(|it| (it.excluded, it.result)).unzip();
+        let received = outcome.received.iter().flat_map(CarriedOrder::deserialize);
+        let run = outcome.run;
         RunReport {
+            received: received.map(|it| CarriedOrder { run, ..it }).collect(),
             end_slot: Some(outcome.end_slot),
             excluded,
             result,
@@ -206,13 +214,7 @@ impl RunReport {
                 excluded,
                 result: self.result.clone().unwrap_or_default(),
             }),
-            counted: None,
-            fields: Vec::new(),
-            recovery: None,
-            recovering: false,
-            clone_heard: false,
-            dropped: 0,
-            void: 0,
+            ..Outcome::default()
         })
     }
 }

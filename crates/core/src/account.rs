@@ -7,9 +7,12 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
+use serde_json::Value;
+
 use crate::algorithms::{Values, places, rearranged};
 use crate::fleet::lengths::gossip::claimant_room;
 use crate::snapshot::entry::bid_field;
+use crate::snapshot::orders::Heard;
 use crate::snapshot::{Bundle, Caveat, Entry, Proposal, Snapshot, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
@@ -412,10 +415,18 @@ impl Account {
     }
 
     /// Saves the outcome of `run`. Call [`take_snapshot`](Self::take_snapshot) first.
-    pub fn close(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) {
+    pub fn close(
+        &mut self,
+        run: Run,
+        decided: Option<Decided>,
+        heard: Vec<Heard>,
+        heard_copy: bool,
+    ) {
         let outbox = self.outbox.clone();
         self.saver.lineage.note_clock(run);
-        self.end(run, decided, heard_copy);
+        let decision = decided.as_ref().and_then(|it| it.decision.as_ref());
+        let received = self.outbox.receive(self.id, run, heard, decision);
+        self.end(run, decided, received, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
             let in_doubt = self.in_touch.filter(|&it| Some(it) > self.committed);
             let sender = self.sender(&self.fleet, &self.snapshot);
@@ -429,10 +440,10 @@ impl Account {
 
     /// The same for a run that the clock has jumped over, and may yet come back to. No order expires.
     pub fn skip(&mut self, run: Run) {
-        self.end(run, None, false);
+        self.end(run, None, Vec::new(), false);
     }
 
-    fn end(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) {
+    fn end(&mut self, run: Run, decided: Option<Decided>, received: Vec<Value>, heard_copy: bool) {
         let sight = decided.as_ref().map(|it| self.commit(it).into());
         let outcome = Outcome {
             run,
@@ -440,6 +451,7 @@ impl Account {
             decision: decided.and_then(|it| it.decision),
             recovering: self.is_recovering(),
             clone_heard: heard_copy,
+            received,
             ..Outcome::default()
         };
         self.saver.step(Step::End(outcome.into(), sight));

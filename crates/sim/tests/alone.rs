@@ -166,6 +166,7 @@ fn everyone_is_counted_and_orders_go_when_every_rover_of_a_ladder_sends_a_long_o
             last_run: None,
             given: None,
             place: None,
+            is_urgent: false,
         };
         sim.order(id, order).unwrap();
     }

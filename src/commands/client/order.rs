@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderStatus};
+use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderReport, OrderStatus};
 use quiet_mesh_core::Run;
 
 use super::names::Names;
@@ -31,6 +31,9 @@ pub struct SendOrder {
     /// The last run that may carry it [default: no limit]
     #[arg(long, value_name = "RUN")]
     last_run: Option<Run>,
+    /// Send it ahead of all others, also where no run can commit. It may have 200 bytes
+    #[arg(long)]
+    urgent: bool,
     /// An idempotency key: the same command again then sends nothing more [default: random]
     #[arg(long, allow_hyphen_values = true, value_parser = parse_key::<SendOrder>)]
     key: Option<String>,
@@ -38,7 +41,7 @@ pub struct SendOrder {
     #[arg(long, value_name = "RUN", requires = "key")]
     given: Option<Run>,
     /// Stop offering the order that has --key
-    #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run"])]
+    #[arg(long, requires = "key", conflicts_with_all = ["text", "to", "last_run", "urgent"])]
     withdraw: bool,
     /// Wait until its addressee has the order, and send it again if the disk loses it. With --withdraw, wait
     /// until a run has committed that
@@ -74,7 +77,7 @@ impl SendOrder {
             (self.to).map(|to| anyhow::Ok(Names(offering.persist(|| client.roster())?).find(&to)?));
         let mut order = NewOrder::new(self.text.unwrap_or_default(), to.transpose()?);
         (order.key, order.last_run) = (self.key.or(order.key), self.last_run);
-        order.given = self.given;
+        (order.given, order.urgent) = (self.given, self.urgent);
         let key = order.key.clone().unwrap_or_default();
         if !has_key {
             remark(format!("offering the order with {}", options(&order)));
@@ -111,7 +114,7 @@ impl SendOrder {
             tell(format!(
                 "order {} {}",
                 report.id,
-                describe(report.status, &options(&order))
+                describe(report, &options(&order))
             ));
         }
         Ok(verdict(match report.status {
@@ -129,10 +132,15 @@ fn options(order: &NewOrder) -> String {
     key_option(order.key.as_deref().unwrap_or_default()) + &given.unwrap_or_default()
 }
 
-fn describe(status: OrderStatus, options: &str) -> String {
+fn describe(report: OrderReport, options: &str) -> String {
     let again = format!("to ask again, add {options}");
-    match status {
-        OrderStatus::Waiting => format!("is saved and waits for a run; {again}"),
+    match report.status {
+        OrderStatus::Waiting => match report.heard {
+            Some(run) => {
+                format!("was spread by run {run}, and is repeated until a run commits it; {again}")
+            }
+            None => format!("is saved and waits for a run; {again}"),
+        },
         OrderStatus::Carried { run } => {
             format!("is in the result of run {run}, but is not known to have arrived; {again}")
         }
@@ -190,5 +198,6 @@ fn line(order: &CarriedOrder, names: &Names) -> String {
         false => format!(" until run {last}"),
     });
     let (age, end) = (age.unwrap_or_default(), end.unwrap_or_default());
-    format!("run {run}, from {from} to {to}: {text}{age}{end}")
+    let urgent = if order.urgent { "URGENT " } else { "" };
+    format!("run {run}, {urgent}from {from} to {to}: {text}{age}{end}")
 }

@@ -147,6 +147,7 @@ impl Target {
                 last_run: None,
                 given: None,
                 place: None,
+                is_urgent: false,
             },
         )?;
         let mut recording = Recording {

@@ -132,9 +132,35 @@ impl Judge {
                 last_run,
             } => {
                 self.facts.station(station);
-                let told = Vec::new();
-                let sent = SentOrder { to, last_run, told };
+                let (told, received) = (Vec::new(), None);
+                let sent = SentOrder {
+                    to,
+                    last_run,
+                    told,
+                    received,
+                };
                 self.facts.orders.insert((station, text), sent);
+            }
+            RecordedEvent::Received {
+                station,
+                run,
+                from,
+                text,
+            } => {
+                let is_recorded = !self.facts.orders.is_empty();
+                match self.facts.orders.get_mut(&(from, text)) {
+                    Some(sent) if sent.last_run.is_none_or(|last| run <= last) => {
+                        if sent.to == Some(station) {
+                            sent.received = Some(sent.received.map_or(run, |it| it.min(run)));
+                        }
+                    }
+                    _ if is_recorded => {
+                        let detail =
+                            "received an order that was never sent, or is past its last run";
+                        self.breach(Rule::Orders, run, station, detail);
+                    }
+                    _ => {}
+                }
             }
             RecordedEvent::OrderFate {
                 station,

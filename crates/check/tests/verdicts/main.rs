@@ -253,11 +253,23 @@ fn a_sender_is_told_the_truth_about_its_order() {
         let story = (0..runs).fold(carried, |story, _| story.play(miss));
         story.run(&[], 0).tell(Unknown)
     };
+    let received = |station, text: &str| {
+        let (run, from, text) = (1, 0, text.into());
+        (back(Some(2)).run(&[], 0)).event(RecordedEvent::Received {
+            station,
+            run,
+            from,
+            text,
+        })
+    };
     let bad_disk = || sent(None).fault(Disk, 0);
     for (story, is_true) in [
         (missed(Some(1)).delivered(0, 0), true),
         (missed(Some(2)).delivered(0, 0), false),
         (back(Some(2)).delivered(0, 0), false),
+        (received(2, "go").delivered(0, 0), true),
+        (received(1, "go").delivered(0, 0), false),
+        (received(2, "stop"), false),
         // It is back for the next run, in which an order to all is confirmed.
         (back(None).run(&[], 0).delivered(0, 1), true),
         (back(None).run(&[], 0).delivered(0, 0), false),

@@ -12,6 +12,7 @@ use crate::chain::{Disk, Header, Named};
 use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::orders::Heard;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, StationId};
 
@@ -108,6 +109,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// The run's one proposal, once the station holds it. A rover then saves it.
     fn proposal(&self) -> Option<&Arc<Proposal>>;
 
+    /// The orders that the run has brought to a rover, of those that were offered `after` a run. Oldest first.
+    fn letters(&self, after: Option<Run>) -> Vec<Heard>;
+
     /// Whether a fixed station has yet to enter as a voter, and still may.
     fn takes_voters_entry(&self) -> bool {
         false
@@ -175,7 +179,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn prepare(&mut self) {}
 
     /// See [`Node::reservations`](crate::Node::reservations).
-    fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
+    fn reservations(&self) -> Vec<(Index, u64, usize)> {
         Vec::new()
     }
 

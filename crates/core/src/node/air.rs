@@ -55,7 +55,7 @@ impl Node {
 
     /// A rover's reservations in the run under way, for a checker: each listener, the salt of its start, and the
     /// reservation's number, or None for the cell's blobs.
-    pub fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
+    pub fn reservations(&self) -> Vec<(Index, u64, usize)> {
         self.active()
             .map(|it| it.reservations())
             .unwrap_or_default()

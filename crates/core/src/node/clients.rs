@@ -149,6 +149,11 @@ impl Node {
         Some(self.account.saved_outbox.given(id)?.place)
     }
 
+    /// The last run that spread an urgent order, as far as it could, without a result that has it.
+    pub fn order_heard(&self, id: OrderId) -> Option<Run> {
+        (self.account.saved_outbox.heard(id)).filter(|&run| self.is_over(run))
+    }
+
     /// The text of an order that is still offered.
     pub fn order_text(&self, id: OrderId) -> Option<&str> {
         self.account.saved_outbox.text(id)

@@ -104,6 +104,7 @@ impl Node {
             carrier.is_decided(),
         );
         let heard_copy = carrier.has_foreign_own_entry();
+        let heard = carrier.letters(self.account.committed);
         let has_held = proposal.is_some() || is_kept && carrier.sealed_header().is_some();
         let endorsed = (!has_held && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
@@ -165,7 +166,7 @@ impl Node {
         if !report.is_some_and(|it| it.run == run && it.was_alone()) {
             self.account.in_touch = Some(run);
         }
-        self.account.close(run, decided, heard_copy);
+        self.account.close(run, decided, heard, heard_copy);
     }
 
     /// Whether the last run is `run`, was decided, and is on its way to the disk as an abort.

@@ -9,6 +9,7 @@ mod bytes;
 pub(crate) mod claim;
 pub(crate) mod decision;
 pub(crate) mod dispatches;
+mod enclosed;
 pub(crate) mod entry;
 mod grid;
 pub(crate) mod handovers;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
 use self::dispatches::Dispatch;
+pub(crate) use self::enclosed::Enclosed;
 pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;
 pub(crate) use self::orders::Bundle;

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::entry::bid_field;
 use super::{Digest, Entry, hash};
@@ -15,10 +16,13 @@ use crate::{Fleet, OrderId, Run, StationId};
 const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
 const WAIT_SHIFT: u32 = HASH_BITS + SIZE_BITS;
-const LONGEST_WAIT: Run = (1 << (BID_BITS - WAIT_SHIFT)) - 1;
+
+/// The waits above the longest are for urgent orders, and the last for those that no run has spread.
+const UNHEARD: Run = (1 << (BID_BITS - WAIT_SHIFT)) - 1;
+const LONGEST_WAIT: Run = UNHEARD - 8;
 
 /// A bid tells so many runs of waiting exactly, and more in steps of [`WAIT_STEP`].
-const EXACT_WAIT: Run = LONGEST_WAIT / 2;
+const EXACT_WAIT: Run = UNHEARD / 2;
 const WAIT_STEP: Run = 16;
 
 /// A bid gives its bundle's size in so many parts of the room.
@@ -32,9 +36,27 @@ pub(crate) type Content = [u8; 8];
 pub(crate) struct Letter {
     pub id: OrderId,
     pub given: Moment,
-    pub last_run: Option<Run>,
+    pub terms: Terms,
     pub to: Option<StationId>,
     pub text: String,
+}
+
+/// An order's last run, and whether it is urgent. Stores hold the first two as an `Option`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Terms {
+    Open,
+    Until(Run),
+    Urgent(Option<Run>),
+}
+
+/// An order that a run has brought to a rover, whether or not it is in the result.
+#[derive(Clone, Debug)]
+pub(crate) struct Heard {
+    pub from: StationId,
+    pub letter: Letter,
+    /// The run to which it was offered, and any that has carried it.
+    pub offered: Run,
+    pub carried: Option<Run>,
 }
 
 /// When an order was given. It travels as one number, which for a sender's first in a period is the run.
@@ -104,9 +126,22 @@ pub(crate) struct Bundle {
     /// the bid alone.
     #[serde(skip)]
     pub(super) since: Run,
-    /// Whether a run carries only those letters whose addressees have entered it. That travels only on a fence.
+    /// If they are repeats, the run that last carried each letter. A result then has only those whose
+    /// addressees have entered its run. That travels only on a fence.
     #[serde(skip)]
-    pub(super) is_only_if_heard: bool,
+    pub(super) carried: Vec<Run>,
+    /// Whether it has only urgent letters that no run has carried. `since` is then 0, or follows the last run that spread them.
+    #[serde(skip)]
+    pub is_urgent: bool,
+}
+
+impl Terms {
+    pub fn new(last_run: Option<Run>, is_urgent: bool) -> Terms {
+        match is_urgent {
+            true => Terms::Urgent(last_run),
+            false => last_run.map_or(Terms::Open, Terms::Until),
+        }
+    }
 }
 
 impl Letter {
@@ -114,9 +149,34 @@ impl Letter {
         content(self.id, self.to, &self.text)
     }
 
+    pub fn last_run(&self) -> Option<Run> {
+        match self.terms {
+            Terms::Open => None,
+            Terms::Until(run) => Some(run),
+            Terms::Urgent(run) => run,
+        }
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.terms, Terms::Urgent(_))
+    }
+
     /// Whether `run` is after its last.
     pub fn is_past(&self, run: Run) -> bool {
-        self.last_run.is_some_and(|last| last < run)
+        self.last_run().is_some_and(|last| last < run)
+    }
+
+    /// As a result has it.
+    pub fn shown(&self, from: StationId) -> Value {
+        let (id, to, text, given) = (self.id, self.to, &self.text, self.given.run);
+        let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": self.last_run()});
+        if self.given.place > 0 {
+            order["place"] = self.given.place.into();
+        }
+        if self.is_urgent() {
+            order["urgent"] = true.into();
+        }
+        order
     }
 }
 
@@ -167,19 +227,24 @@ impl Bundle {
             letters,
             notes,
             since,
-            is_only_if_heard: false,
+            ..Bundle::default()
         })
     }
 
-    pub fn only_if_heard(mut self) -> Self {
-        self.is_only_if_heard = true;
+    /// Makes repeats of its letters, each of which a run has `carried`.
+    pub fn into_repeats(mut self, carried: impl Fn(&Letter) -> Run) -> Self {
+        self.carried = self.letters.iter().map(carried).collect();
         self
+    }
+
+    pub fn urgent_letters(&self) -> impl Iterator<Item = &Letter> {
+        self.letters.iter().filter(|it| it.is_urgent())
     }
 
     /// If it was due in a run that carried no order, either it or a better bid did not arrive. One that
     /// never does would keep its place for good, so in `run` it bids as a new one if the `coin` says so.
     pub fn give_way(&mut self, idle_run: Option<Run>, run: Run, coin: bool) {
-        if coin && Some(self.since) <= idle_run {
+        if coin && !self.is_urgent && Some(self.since) <= idle_run {
             self.since = run;
         }
     }
@@ -189,7 +254,12 @@ impl Bundle {
     pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {
         let runs = (run + 1).saturating_sub(self.since);
         let steps = runs.saturating_sub(EXACT_WAIT).div_ceil(WAIT_STEP);
-        let wait = (runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT) as u32;
+        let wait = match self.is_urgent {
+            true if self.since == 0 => UNHEARD,
+            true => (LONGEST_WAIT + runs.max(1)).min(UNHEARD - 1),
+            false if !self.carried.is_empty() => 0,
+            false => (1 + runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT),
+        } as u32;
         let lot = (hash(&(run, &self.letters)) >> (Digest::BITS - HASH_BITS)) as u32;
         let notes = self.notes.iter().copied().map(Item::Note);
         let items = self.letters.iter().map(Item::Letter).chain(notes);
@@ -209,14 +279,14 @@ impl Bundle {
 
     /// The senders whose bundles a run with these `entries` wants, each with its bid: from the
     /// greatest bid down, each that still fits.
-    pub fn wanted(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<(StationId, u32)> {
+    pub(super) fn wanted(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<(StationId, u32)> {
         let Some(field) = bid_field(fleet) else {
             return Vec::new();
         };
         Bundle::winners(entries.iter().map(|(id, entry)| (*id, entry.values[field])))
     }
 
-    pub(super) fn winners(bids: impl Iterator<Item = (StationId, u32)>) -> Vec<(StationId, u32)> {
+    pub fn winners(bids: impl Iterator<Item = (StationId, u32)>) -> Vec<(StationId, u32)> {
         let mut bids: Vec<_> = bids.filter(|&(_, bid)| bid != 0).collect();
         // Relays keep bundles in the same order.
         bids.sort_by_key(|&(id, bid)| Reverse((bid, id)));
@@ -229,6 +299,19 @@ impl Bundle {
         bids.truncate(MAX_SENDERS);
         bids
     }
+}
+
+/// How long the bundle of this `bid` has waited. It is 0 for one of repeats.
+pub(crate) fn wait_of(bid: u32) -> u8 {
+    (bid >> WAIT_SHIFT) as u8
+}
+
+pub(crate) fn is_urgent(wait: u8) -> bool {
+    Run::from(wait) > LONGEST_WAIT
+}
+
+pub(crate) fn is_unheard(wait: u8) -> bool {
+    Run::from(wait) == UNHEARD
 }
 
 /// The same `bid`, with other bits to break ties. They are not all 0, so no bid is.

@@ -6,14 +6,16 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
+use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::Standing;
+use super::orders::wait_of;
 use super::rows::Row;
-use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, mark_of, tells_joining};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, tells_joining};
 use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
 use crate::chain::{Entrant, Header};
 use crate::wire::mix::mix;
-use crate::{Fleet, Run, StationId};
+use crate::{Fleet, KEPT_RUNS, Run, StationId};
 
 /// Anything else is cut before the salts of a fleet's first proposal get shorter than this.
 const LEAST_SALT_BITS: u32 = 7;
@@ -36,6 +38,8 @@ pub(crate) struct Inputs<'a> {
     /// These two are by alias, and ascending.
     pub rows: &'a [(StationId, &'a [u8])],
     pub bundles: &'a [(StationId, &'a [u8])],
+    /// Bundles of one urgent order each, after their aliases, from the first in turn.
+    pub urgent: &'a [(StationId, &'a [u8])],
     /// As rovers have [sealed](super::RowCipher::seal_state) them.
     pub states: &'a [&'a [u8]],
     /// In ascending order.
@@ -47,6 +51,8 @@ struct Cut {
     entries: Vec<(StationId, SealedEntry)>,
     enclosures: Enclosures,
     has_orders: bool,
+    /// So many urgent orders have room. The others take what is left.
+    urgent: usize,
     /// Of the rovers that know their rows without them, so many keep their salts.
     salts: usize,
     /// How often the snapshot's lists are halved.
@@ -149,11 +155,18 @@ impl Replica {
             .states
             .iter()
             .for_each(|it| enclosures.take_state(it));
+        let mut left = Some(lengths.enclosures - lengths.state);
+        let urgent = inputs.urgent.iter().take_while(|it| {
+            left = left.and_then(|left| left.checked_sub(it.1.len()));
+            left.is_some()
+        });
+        let urgent = urgent.count();
         let mut cut = Cut {
             salts: self.fleet.class().rovers(),
             entries,
             enclosures,
-            has_orders: true,
+            has_orders: urgent == inputs.urgent.len(),
+            urgent,
             halvings: 0,
             least_salt_bits: LEAST_SALT_BITS,
         };
@@ -166,7 +179,9 @@ impl Replica {
                 draft.snapshot.rows.shorten_first_salts(&base.rows, bits);
                 let bytes = draft.to_bytes(&self.sealed);
                 // Salts must not take the room of the orders for good.
-                let is_crowded = bytes.len() > table_room + super::len_of(&draft.enclosures);
+                let enclosed = super::len_of(&(&draft.enclosures, &draft.enclosures.bundles));
+                let is_crowded =
+                    bytes.len() > table_room + enclosed + draft.enclosures.bundles.len();
                 let is_crowded = is_crowded && cut.salts > 0;
                 (bytes.len() <= room && !is_crowded, is_crowded, bytes)
             };
@@ -178,7 +193,10 @@ impl Replica {
             }
             if is_crowded {
                 cut.salts = cut.salts * 3 / 4;
-            } else if fits || !self.cut_more(&mut cut, draft) {
+            } else if fits || !self.cut_more(&mut cut, draft.clone()) {
+                let more = self.urgent(&draft.snapshot, inputs).skip(cut.urgent);
+                Enclosed::append(&mut bytes, room, more);
+                Enclosed::append(&mut bytes, room, kept(&cut.enclosures, &draft));
                 bytes.resize(bytes.len().max(len), 0);
                 return bytes;
             }
@@ -209,6 +227,8 @@ impl Replica {
         } else if draft.snapshot.halve_lists() {
             cut.halvings += 1;
         } else if core::mem::take(&mut cut.least_salt_bits) > 0 {
+        } else if cut.urgent > 0 {
+            cut.urgent /= 2;
         } else if !cut.entries.is_empty() {
             leaving = Some(claimants)
                 .filter(|it| !it.is_empty())
@@ -251,6 +271,8 @@ impl Replica {
         let header = *snapshot.header().expect("a proposal has a run");
         let is_member = |alias| snapshot.rows.run(alias) == Some(header.run);
         let mut enclosures = cut.enclosures.clone();
+        enclosures.bundles.retain(|it| cut.enclosures.needs(it));
+        (enclosures.bundles).extend(self.urgent(&snapshot, inputs).take(cut.urgent));
         for &(alias, _) in entries.iter().filter(|it| is_member(it.0)) {
             let mut owed = enclosures.steps.iter_mut();
             if let Some(step) = owed.find(|it| base.rows.run(alias) == Some(it.page.run)) {
@@ -264,7 +286,19 @@ impl Replica {
         };
         let bids = cut.entries.iter().map(|(alias, it)| (*alias, it.bid));
         let bids = bids.filter(|it| it.1 != 0 && is_member(it.0) && bundle(it.0).is_some());
-        let winners = Bundle::winners(bids.filter(|_| cut.has_orders)).into_iter();
+        for (alias, bid) in Bundle::winners(bids.filter(|_| cut.has_orders)) {
+            enclosures
+                .bundles
+                .extend(bundle(alias).map(|bytes| Enclosed {
+                    epoch: self.fleet.epoch(),
+                    run: header.run,
+                    role: match wait_of(bid) {
+                        0 => Role::Repeats(alias),
+                        _ => Role::Carried,
+                    },
+                    bytes,
+                }));
+        }
         let usual_state = self.fleet.class().sealed_lengths().state;
         let is_long = (enclosures.state.as_ref()).is_some_and(|it| it.1.len() > usual_state);
         if snapshot.last_counted() == Some(header.run) {
@@ -274,7 +308,7 @@ impl Replica {
                 follows: base.run(),
                 after: base.last_counted(),
                 standings: Standing::pack(header.run, &entries),
-                bundles: winners.flat_map(|it| bundle(it.0)).collect(),
+                bundles: Vec::new(),
                 is_brief: is_long && !cut.has_orders,
                 displaced: Vec::new(),
             });
@@ -285,6 +319,21 @@ impl Replica {
             snapshot,
             enclosures,
         }
+    }
+
+    /// Those of the `inputs`, in the proposal of this `snapshot`. Its result has the members'.
+    fn urgent(&self, snapshot: &Snapshot, inputs: Inputs) -> impl Iterator<Item = Enclosed> {
+        let run = snapshot.run().expect("a proposal has a run");
+        inputs.urgent.iter().map(move |&(alias, bytes)| {
+            let mut enclosed = Enclosed::heard(self.fleet.epoch(), run, bytes);
+            let row = (inputs.rows.iter()).find(|it| it.0 == alias && self.sealed.is_rover(alias));
+            if row.is_some_and(|it| bytes.ends_with(&mark_of(it.1)))
+                && snapshot.rows.run(alias) == Some(run)
+            {
+                enclosed.role = Role::Carried;
+            }
+            enclosed
+        })
     }
 
     /// The entries, as the rules of the chain can count them. An alias shows nothing of when its rover joined, so each
@@ -322,6 +371,22 @@ impl Replica {
         let read = |&(alias, row)| Some((alias, SealedEntry::from_bytes(&self.sealed, run, row)?));
         rows.filter_map(read).collect()
     }
+}
+
+/// The `earlier` bundles that a `draft` keeps if it has room, from the newest back.
+fn kept(earlier: &Enclosures, draft: &SealedProposal) -> impl Iterator<Item = Enclosed> {
+    let is_kept = |it: &&Enclosed| {
+        let is_replaced = || (draft.enclosures.bundles.iter()).any(|new| new.role == it.role);
+        let has_next =
+            || (earlier.bundles.iter()).any(|next| next.role == it.role && next.run > it.run);
+        let is_wanted = match it.role {
+            Role::Carried => true,
+            Role::Repeats(_) => !is_replaced() && !has_next(),
+            Role::Heard => false,
+        };
+        is_wanted && !earlier.needs(it) && draft.snapshot.run() <= Some(it.run + KEPT_RUNS)
+    };
+    earlier.bundles.iter().rev().filter(is_kept).cloned()
 }
 
 fn open_parts(entries: &[(StationId, SealedEntry)]) -> Vec<(StationId, Entry)> {

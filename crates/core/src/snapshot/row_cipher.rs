@@ -8,10 +8,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::dispatches::Dispatch;
+use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::{Standing, bid_field, clear};
-use super::orders;
+use super::orders::{self, Heard, Note};
 use super::rows::{Rows, rovers};
-use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, mark_of, words};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, words};
 use super::settle::{Arrears, Owed, Receipts};
 use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
 use crate::algorithms::{Values, term_field};
@@ -85,12 +86,7 @@ impl RowCipher {
         bundle: Option<&Bundle>,
     ) -> (Vec<u8>, Option<(u32, Vec<u8>)>) {
         let bundle = bundle.zip(bid_field(&self.fleet)).map(|(it, field)| {
-            let widest = self.widest_id();
-            let padded =
-                len_of(&(run, widest, it.with_only(widest), true)).next_multiple_of(BUNDLE_STEP);
-            let bytes = self
-                .own
-                .seal(Kind::Bundle, &(run, id, it, it.is_only_if_heard), padded);
+            let bytes = self.seal_bundle(id, run, it);
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
@@ -103,6 +99,69 @@ impl RowCipher {
         let row = row.to_bytes(&self.fleet, &self.sealed, run);
         let bundle = bundle.map(|(bid, bytes)| (bid, [&bytes[..], &mark_of(&row)].concat()));
         (row, bundle)
+    }
+
+    /// Each letter of an urgent `bundle` that goes with this `row`, so that none waits for another.
+    pub fn seal_urgent(
+        &self,
+        id: StationId,
+        run: Run,
+        row: &[u8],
+        bundle: &Bundle,
+    ) -> Vec<Vec<u8>> {
+        Vec::from_iter(bundle.letters.iter().map(|it| {
+            let alone = Bundle {
+                letters: vec![it.clone()],
+                ..Bundle::default()
+            };
+            [&self.seal_bundle(id, run, &alone)[..], &mark_of(row)].concat()
+        }))
+    }
+
+    fn seal_bundle(&self, id: StationId, run: Run, it: &Bundle) -> Vec<u8> {
+        let widest = self.widest_id();
+        let len = len_of(&(run, widest, it.with_only(widest), &it.carried));
+        let padded = len.next_multiple_of(BUNDLE_STEP);
+        (self.own).seal(Kind::Bundle, &(run, id, it, &it.carried), padded)
+    }
+
+    /// It comes after its sender.
+    fn open_bundle(&self, enclosed: &Enclosed) -> Option<(StationId, Bundle)> {
+        let mut bytes =
+            (self.sealing(enclosed.epoch).key).open(Kind::Bundle as u64, &enclosed.bytes)?;
+        // A stored bundle of repeats may end with the length of its runs.
+        bytes.push(0);
+        let (run, from, bundle, carried): (Run, _, Bundle, _) =
+            postcard::from_bytes(&bytes).ok()?;
+        (run == enclosed.run).then_some((from, Bundle { carried, ..bundle }))
+    }
+
+    /// The letters in those `bundles` that are from `after` a run, oldest first. It leaves out what is withdrawn, and
+    /// what comes from hardware that has since been shut out.
+    pub fn open_letters(&self, bundles: &[Enclosed], after: Option<Run>) -> Vec<Heard> {
+        let mut heard: Vec<Heard> = Vec::new();
+        for enclosed in bundles.iter().filter(|it| Some(it.run) > after) {
+            let is_trusted =
+                |id| self.fleet.is_rover(id) && self.fleet.joined(id) <= enclosed.epoch;
+            let Some((from, bundle)) = self.open_bundle(enclosed).filter(|it| is_trusted(it.0))
+            else {
+                continue;
+            };
+            let runs = (bundle.carried.into_iter()).chain(core::iter::repeat(enclosed.run));
+            heard.extend(
+                (bundle.letters.into_iter().zip(runs)).map(|(letter, run)| Heard {
+                    from,
+                    letter,
+                    offered: enclosed.run,
+                    carried: (enclosed.role != Role::Heard).then_some(run),
+                }),
+            );
+            heard.retain(|it| {
+                let content = it.letter.content();
+                it.from != from || !bundle.notes.contains(&Note::Withdrawal { content })
+            });
+        }
+        heard
     }
 
     /// The whole snapshot, for a fence that has lost it or never had it. Every holder makes the same bytes.
@@ -189,7 +248,8 @@ impl RowCipher {
             snapshot.states = self.own.layout.states.iter().map(state).collect();
             let mut proposal = read.proposal(&self.fleet, snapshot);
             for step in &enclosed.steps {
-                let (receipts, owed) = self.open_step(step, &mut proposal.snapshot, run)?;
+                let (receipts, owed) =
+                    self.open_step(step, &enclosed.bundles, &mut proposal.snapshot, run)?;
                 if step.page.run == run {
                     (proposal.letters, proposal.notes) = (owed.letters, owed.notes);
                     arrears.own = Some(receipts);
@@ -201,6 +261,16 @@ impl RowCipher {
             proposal.owe(&self.fleet, arrears);
             Some(proposal)
         })
+    }
+
+    /// Those at the end of a proposal.
+    pub fn bundles_of(&self, bytes: &[u8]) -> Option<Vec<Enclosed>> {
+        Some(
+            SealedProposal::from_bytes(&self.fleet, bytes)?
+                .enclosures
+                .bundles
+                .clone(),
+        )
     }
 
     /// The rows that a step has written still have their memos.
@@ -231,6 +301,7 @@ impl RowCipher {
     fn open_step(
         &self,
         step: &Step,
+        bundles: &[Enclosed],
         snapshot: &mut Snapshot,
         now: Run,
     ) -> Option<(Receipts, Owed)> {
@@ -266,14 +337,12 @@ impl RowCipher {
                 snapshot.rows.set(id, row);
             }
         }
-        for bytes in &step.bundles {
-            let opened: Option<(Run, StationId, Bundle, bool)> = sealing.open(Kind::Bundle, bytes);
-            if let Some((_, from, mut bundle, only_if_heard)) = opened.filter(|it| it.0 == run) {
-                let is_heard = |to| standings.iter().any(|it| Some(it.0) == to);
-                (bundle.letters).retain(|it| !only_if_heard || is_heard(it.to));
-                (owed.letters).extend(bundle.letters.into_iter().map(|it| (from, it)));
-                (owed.notes).extend(bundle.notes.into_iter().map(|it| (from, it)));
-            }
+        let own = (bundles.iter()).filter(|it| it.run == run && it.role != Role::Heard);
+        for (from, mut bundle) in own.filter_map(|it| self.open_bundle(it)) {
+            let is_heard = |to| standings.iter().any(|it| Some(it.0) == to);
+            (bundle.letters).retain(|it| bundle.carried.is_empty() || is_heard(it.to));
+            (owed.letters).extend(bundle.letters.into_iter().map(|it| (from, it)));
+            (owed.notes).extend(bundle.notes.into_iter().map(|it| (from, it)));
         }
         let receipts = Receipts {
             follows: step.follows,

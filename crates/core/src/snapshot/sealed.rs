@@ -7,6 +7,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::enclosed::{Enclosed, Role};
 use super::entry::{Standing, has_values};
 use super::grid::Grid;
 use super::rows::{RUN_COLUMNS, Rows, rovers};
@@ -52,6 +53,9 @@ pub(super) struct Enclosures {
     pub forgotten: Option<Run>,
     /// Oldest first. The last is the proposal's own, if that has members.
     pub steps: Vec<Step>,
+    /// Oldest first. They follow the rows.
+    #[serde(skip)]
+    pub bundles: Vec<Enclosed>,
 }
 
 /// A run that had members. They are the rows that it wrote.
@@ -64,7 +68,7 @@ pub(super) struct Step {
     pub after: Option<Run>,
     /// A column of each entrant's [`Standing`].
     pub standings: Vec<u8>,
-    /// Sealed, from the greatest bid down.
+    /// Only a stored proposal can have its bundles here.
     pub bundles: Vec<Vec<u8>>,
     /// Whether all but the newest receipts are to be dropped, for room.
     pub is_brief: bool,
@@ -88,10 +92,19 @@ impl Enclosures {
         self.forgotten = self.steps.drain(..).map(|it| it.page.run).max();
     }
 
+    /// Whether a step needs this `bundle`.
+    pub fn needs(&self, bundle: &Enclosed) -> bool {
+        bundle.role != Role::Heard && self.steps.iter().any(|it| it.page.run == bundle.run)
+    }
+
     /// Returns whether any step had some.
     pub fn forget_orders(&mut self) -> bool {
-        let step = self.steps.iter_mut().find(|it| !it.bundles.is_empty());
-        let run = step.map(|it| (it.bundles.clear(), it.page.run).1);
+        let run = self
+            .bundles
+            .iter()
+            .find(|it| self.needs(it))
+            .map(|it| it.run);
+        self.bundles.retain(|it| Some(it.run) > run);
         self.forgotten = self.forgotten.max(run);
         run.is_some()
     }
@@ -216,10 +229,16 @@ impl SealedProposal {
                 column::write_ranked(bits, &Vec::from_iter(numbers));
             }
         });
-        [self.snapshot.pack_head(sealed, &more), columns].concat()
+        let mut bytes = [self.snapshot.pack_head(sealed, &more), columns].concat();
+        Enclosed::append(
+            &mut bytes,
+            usize::MAX,
+            self.enclosures.bundles.iter().cloned(),
+        );
+        bytes
     }
 
-    /// No bytes stand for the snapshot before any run. Those after its own are ignored.
+    /// No bytes stand for the snapshot before any run. Zeros after its own are ignored.
     pub fn from_bytes(fleet: &Fleet, bytes: &[u8]) -> Option<Arc<Self>> {
         fleet.shared(bytes, || {
             SealedProposal::read(&fleet.sealed(), bytes).map(Arc::new)
@@ -227,7 +246,7 @@ impl SealedProposal {
     }
 
     fn read(sealed: &Fleet, bytes: &[u8]) -> Option<Self> {
-        let (mut snapshot, (follows, relays_down, enclosures, shape), rest) = match bytes {
+        let (mut snapshot, (follows, relays_down, mut enclosures, shape), rest) = match bytes {
             [] => Default::default(),
             _ => Snapshot::unpack_head::<(_, _, Enclosures, Shape)>(sealed, bytes)?,
         };
@@ -250,6 +269,15 @@ impl SealedProposal {
             }
         }
         snapshot.rows = Rows(grid.into());
+        enclosures.bundles = Enclosed::read(&rest[rest.len() - bits.remaining() / 8..]);
+        for Step { page, bundles, .. } in &mut enclosures.steps {
+            (enclosures.bundles).extend(bundles.drain(..).map(|bytes| Enclosed {
+                epoch: page.epoch,
+                run: page.run,
+                role: Role::Carried,
+                bytes,
+            }));
+        }
         Some(SealedProposal {
             snapshot,
             follows,
@@ -279,11 +307,6 @@ impl SealedProposal {
 
 fn fixed_ids(fleet: &Fleet) -> impl Iterator<Item = StationId> {
     (0..fleet.class().stations as StationId).filter(|&id| fleet.index_of(id).is_some())
-}
-
-/// Follows a sealed bundle to the acceptors, and ties it to its `row`. A copy of its sender has another.
-pub(super) fn mark_of(row: &[u8]) -> [u8; 4] {
-    (super::hash(&row) as u32).to_le_bytes()
 }
 
 /// The bytes that `write` fills, of at `most` so many.

@@ -147,17 +147,9 @@ impl Snapshot {
         for &(author, note) in notes {
             self.take_note(fleet, author, note, run);
         }
-        let shown = letters.iter().map(|(from, it)| {
-            let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given.run, it.last_run);
-            let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run});
-            if it.given.place > 0 {
-                order["place"] = it.given.place.into();
-            }
-            order
-        });
         let mut context = RunContext {
             follows,
-            orders: shown.collect(),
+            orders: letters.iter().map(|(from, it)| it.shown(*from)).collect(),
             ..RunContext::default()
         };
         let decision = self.evaluate(fleet, Some(run), &mut context)?;

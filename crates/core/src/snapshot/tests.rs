@@ -139,7 +139,7 @@ fn two_orders_with_one_bid_make_proposals_with_different_digests() {
         let letters = vec![orders::Letter {
             id: OrderId::of_key("a"),
             given: Default::default(),
-            last_run: None,
+            terms: orders::Terms::Open,
             to: None,
             text: format!("go to {number:05}"),
         }];
@@ -307,7 +307,7 @@ fn the_longer_wait_has_the_greater_bid() {
         let letter = orders::Letter {
             id: OrderId::of_key(&format!("{wait}")),
             given: Default::default(),
-            last_run: None,
+            terms: orders::Terms::Open,
             to: None,
             text: "go".into(),
         };

@@ -110,7 +110,7 @@ impl Table {
         let letter = Letter {
             id: OrderId::of_key(&format!("{draw}")),
             given: Default::default(),
-            last_run: None,
+            terms: orders::Terms::Open,
             to: Some((draw % self.rovers.len() as u64) as StationId),
             text: "go".repeat(1 + self.secret as usize % 2),
         };
@@ -179,6 +179,7 @@ impl Table {
         let bytes = self.draft_of(Inputs {
             rows: &rows,
             bundles: &bundles,
+            urgent: &[],
             states: &states,
             relays_down: &[],
         });
@@ -358,7 +359,7 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
         let rows = Vec::from_iter(all.iter().map(|it| (it.0, &it.1[..])));
         let bundles = all
             .iter()
-            .map(|it| [&it.2[..], &sealed::mark_of(&it.1)].concat());
+            .map(|it| [&it.2[..], &enclosed::mark_of(&it.1)].concat());
         let bundles = Vec::from_iter(bundles);
         let page = table
             .snapshot
@@ -372,6 +373,7 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
         let inputs = Inputs {
             rows: &rows,
             bundles: &Vec::from_iter((0..).zip(bundles.iter().map(Vec::as_slice))),
+            urgent: &Vec::from_iter(all.iter().map(|it| (it.0, &it.2[..it.2.len() / 8]))),
             states: &[&state],
             relays_down: &[],
         };
@@ -401,6 +403,7 @@ fn only_the_first_run_that_names_the_end_of_the_fence_has_members_and_a_result()
     let inputs = Inputs {
         rows: &[(table.row_cipher.alias(0), &entry.0)],
         bundles: &[],
+        urgent: &[],
         states: &[],
         relays_down: &[],
     };
@@ -457,7 +460,7 @@ fn no_length_of_a_bundle_or_a_state_depends_on_a_true_id() {
             let letter = Letter {
                 id,
                 given: Default::default(),
-                last_run: None,
+                terms: orders::Terms::Open,
                 to,
                 text,
             };

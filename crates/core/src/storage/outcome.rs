@@ -3,6 +3,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::storage::store::load;
 use crate::{Decision, Record, Run, Slot, Store, StoreError};
@@ -34,6 +35,10 @@ pub struct Outcome {
     /// How many of those are void.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub void: u64,
+    /// The orders that reached the rover in this run and are not in its result, in the same form: urgent
+    /// ones, and its own from runs that it missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub received: Vec<Value>,
 }
 
 fn is_zero(count: &u64) -> bool {

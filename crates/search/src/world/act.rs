@@ -45,6 +45,7 @@ impl<D: Drive> World<D> {
                     to,
                     text,
                     last_run,
+                    is_urgent: number % 4 == 3,
                     given: None,
                     place: None,
                 };

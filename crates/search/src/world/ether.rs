@@ -27,7 +27,7 @@ pub(super) struct Ether {
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
     openings: HashSet<[u8; 16]>,
     /// Who has been given each reservation: by run, listener, its salt, and number or None for the blobs.
-    reservations: HashMap<(Run, Index, u64, Option<usize>), usize>,
+    reservations: HashMap<(Run, Index, u64, usize), usize>,
     /// An earlier frame, to play again.
     recorded: Vec<u8>,
     pub frames: u64,

@@ -299,6 +299,7 @@ fn order(text: &str) -> Order {
         last_run: None,
         given: None,
         place: None,
+        is_urgent: false,
     }
 }
 

@@ -287,6 +287,7 @@ impl Host {
                     last_run: None,
                     given: None,
                     place: None,
+                    is_urgent: false,
                 };
                 self.station.node.order(order).unwrap();
             }

@@ -172,6 +172,20 @@ impl History {
             (_, Some(outcome)) => {
                 state.line(outcome_line(station, outcome));
                 state.seen(station, run);
+                for it in &outcome.received {
+                    let (from, text) = (it["from"].as_u64(), it["text"].as_str());
+                    let (from, text) = from.zip(text).expect("an order");
+                    let (from, text) = (from as StationId, text.into());
+                    state.event(
+                        None,
+                        RecordedEvent::Received {
+                            station,
+                            run,
+                            from,
+                            text,
+                        },
+                    );
+                }
             }
         }
         drop(state);

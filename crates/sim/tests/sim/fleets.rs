@@ -75,6 +75,7 @@ pub fn order(key: &str, to: Option<StationId>, len: usize) -> Order {
         to,
         text,
         last_run: None,
+        is_urgent: false,
         given: None,
         place: None,
     }

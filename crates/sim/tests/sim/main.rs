@@ -33,5 +33,6 @@ mod tap;
 mod terrain;
 mod theft;
 mod twins;
+mod urgent;
 mod voters;
 mod votes;

@@ -270,3 +270,45 @@ fn a_rover_that_stays_on_passes_orders_between_shifts_that_share_no_run() {
         );
     }
 }
+
+#[test]
+fn relays_keep_orders_for_a_shift_that_shares_no_run_and_no_rover() {
+    let mut crew = Crew::new(12, 3_000.0, "census orders");
+    crew.work(0..6, 1);
+    let sent = [
+        ("one", Some(8)),
+        ("all", None),
+        ("other", Some(9)),
+        ("off", Some(8)),
+    ];
+    (sent.iter()).for_each(|&(key, to)| crew.sim.order(0, order(key, to, key.len())).unwrap());
+    crew.work(0..6, 4);
+    let Some(OrderFate::Carried(carried)) = fate(&crew.sim, 0, "one") else {
+        panic!("no run has carried it");
+    };
+    // Its neighbours' orders push out all but its repeats.
+    for nth in 0..12 {
+        crew.sim
+            .order(1, order(&format!("{nth}"), Some(2), 200))
+            .unwrap();
+        crew.work(0..6, 1);
+    }
+    crew.work(0..6, 3);
+    crew.sim[0].call(|node, _| node.withdraw(order("off", None, 0).id));
+    crew.work(0..6, 1);
+    crew.work(1..6, 5);
+    crew.night(3);
+    crew.work(6..12, 3);
+    let runs = crew.sim.time().next_run() - 3..crew.sim.time().next_run();
+    let outcomes = runs.map(|run| crew.sim.outcome(8, run).unwrap().unwrap());
+    let mut texts = Vec::from_iter(
+        outcomes
+            .flat_map(|it| it.received)
+            .map(|it| it["text"].to_string()),
+    );
+    texts.sort();
+    assert_eq!(texts, [r#""all""#, r#""one""#]);
+    crew.night(3);
+    crew.work(0..6, 1);
+    assert_eq!(fate(&crew.sim, 0, "one"), delivered(carried, 0));
+}

@@ -234,9 +234,12 @@ fn a_relay_s_disk_shows_no_tally_sum_coordinator_or_order() {
         add(&mut sim, 3, tally);
         set(&mut sim, coordinator, "priority", 9);
         sim.order(3, order(text, Some(5), 24)).unwrap();
+        let mut urgent = order(text, None, 24);
+        urgent.is_urgent = true;
+        sim.order(4, urgent).unwrap();
         shift(&mut sim, 0..on);
         let run = sim.play_run(&mut ());
-        assert!(on == 0 || committed(&sim, 3, run).unwrap().result["orders"][0]["from"] == 3);
+        assert!(on == 0 || committed(&sim, 3, run).unwrap().result["orders"][1]["from"] == 3);
         sim.play_run(&mut ());
         [relays[0], 3].map(|id| sim[id].store.clone())
     };

@@ -13,6 +13,7 @@ pub(super) fn order(order: NewOrder) -> Order {
         to: order.to,
         text: order.text,
         last_run: order.last_run,
+        is_urgent: order.urgent,
         given: order.given,
         place: order.place,
     }
@@ -36,6 +37,7 @@ pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
         status,
         given: node.order_given(id),
         place: node.order_place(id),
+        heard: node.order_heard(id),
     }
 }
 
@@ -47,7 +49,7 @@ impl From<OrderRefusal> for Failure {
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,
             OrderRefusal::KeyReused => Cause::KeyReused,
-            OrderRefusal::TooLong { .. } => Cause::TooLong,
+            OrderRefusal::TooLong { .. } | OrderRefusal::TooLongToBeUrgent(_) => Cause::TooLong,
             OrderRefusal::TooLate(_) => Cause::TooLate,
         };
         cause.because(refusal)

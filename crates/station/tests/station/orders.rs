@@ -63,6 +63,41 @@ fn an_order_outlives_a_restart_reaches_a_rover_that_was_down_and_is_sent_again_a
 }
 
 #[test]
+fn an_urgent_order_shows_once_in_an_inbox_from_the_first_run_that_aborts() {
+    let mut site = Site::start(&with_orders(rovers(7)));
+    let urgent = |text: &str| NewOrder {
+        urgent: true,
+        ..NewOrder::new(text, None)
+    };
+    let error = site.client(0).order(&urgent(&"é".repeat(101))).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("202 bytes, but an urgent order may have 200")
+    );
+    (2..7).for_each(|id| site.stop(id));
+    let id = site.client(0).order(&urgent("flood")).unwrap().id;
+    site.play_through(1);
+    let report = site.client(0).wait_for_order(id, Duration::ZERO).unwrap();
+    assert_eq!(
+        (report.status, report.heard),
+        (OrderStatus::Waiting, Some(1))
+    );
+    site.stop(1);
+    site.start_stations(1..7);
+    site.play_through(4);
+    assert!(matches!(
+        site.order_status(0, id),
+        OrderStatus::Delivered { .. }
+    ));
+    let inbox = site.client(1).inbox(0).unwrap();
+    assert_eq!(
+        Vec::from_iter(inbox.iter().map(|it| (it.run, it.urgent))),
+        [(0, true)]
+    );
+}
+
+#[test]
 fn an_order_that_is_withdrawn_or_past_its_last_run_never_arrives() {
     let mut site = Site::start(&with_orders(rovers(7)));
     let order = |text, last_run| NewOrder {

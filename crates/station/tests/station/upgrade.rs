@@ -187,6 +187,7 @@ fn a_fleet_upgraded_in_mid_season_keeps_its_tallies_state_orders_and_results() {
                 last_run: None,
                 given: None,
                 place: None,
+                is_urgent: false,
             };
             assert_eq!(sim.order(0, again), answer);
         }

@@ -19,6 +19,13 @@ pub enum Turns {
     Contending,
     /// In every turn. No other rover may have been granted them.
     Granted,
+    /// In some turns of each cycle of so many. No other rover may have been granted those.
+    Some {
+        /// A bit for each.
+        own: u16,
+        /// Its length.
+        cycle: usize,
+    },
     /// In one turn of each round of the cell's reservations, for as long as the block lasts.
     Shared {
         /// Its own.
@@ -134,6 +141,7 @@ impl RoverScheduler {
             {
                 let takes_part = match turns {
                     Turns::Shared { reservation } => turn % timetable.reservations() == reservation,
+                    Turns::Some { own, cycle } => own >> (turn % cycle) & 1 == 1,
                     Turns::Contending | Turns::Granted => true,
                 };
                 plan[offset] = match voice {

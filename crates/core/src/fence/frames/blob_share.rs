@@ -17,6 +17,8 @@ pub(crate) enum Kind {
     /// A rover's copy, which serves only a recovery.
     Snapshot,
     Announcement,
+    /// One urgent order.
+    Urgent,
     /// A relay's copy, for acceptors that lack it.
     Replica,
 }
@@ -36,12 +38,13 @@ pub(crate) struct BlobShare {
 }
 
 impl Kind {
-    pub(super) const ALL: [Kind; 6] = [
+    pub(super) const ALL: [Kind; 7] = [
         Kind::Results,
         Kind::Orders,
         Kind::State,
         Kind::Snapshot,
         Kind::Announcement,
+        Kind::Urgent,
         Kind::Replica,
     ];
 

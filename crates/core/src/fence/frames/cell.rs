@@ -140,8 +140,8 @@ pub(crate) struct Echo {
     pub oldest_ask: [u8; 3],
     /// Whether rovers that have a reservation elsewhere may seek one here too.
     pub has_room: bool,
-    /// The reservation that has the blobs.
-    pub granted: Option<usize>,
+    /// The reservation that has each turn of the blobs, over and over.
+    pub granted: Vec<usize>,
     /// At most [`ECHOED`].
     pub admitted: Vec<Admission>,
 }
@@ -156,13 +156,22 @@ pub(crate) struct Admission {
 impl Frame for Echo {
     fn bits(format: &Format) -> u32 {
         let reservation = format.reservation_bits();
-        3 * u8::BITS + 1 + reservation + ECHOED as u32 * (reservation + Sign::BITS)
+        3 * u8::BITS
+            + 1
+            + format.grants() as u32 * reservation
+            + ECHOED as u32 * (reservation + Sign::BITS)
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         (self.oldest_ask.iter()).for_each(|&it| bits.put(it.into(), u8::BITS));
         bits.put(self.has_room.into(), 1);
-        emit_optional(self.granted, format.reservation_bits(), bits);
+        for turn in 0..format.grants() {
+            emit_optional(
+                self.granted.get(turn).copied(),
+                format.reservation_bits(),
+                bits,
+            );
+        }
         for admission in &self.admitted {
             emit_optional(Some(admission.reservation), format.reservation_bits(), bits);
             admission.rover.emit(bits);
@@ -175,9 +184,12 @@ impl Frame for Echo {
         let mut echo = Echo {
             oldest_ask: [a, b, c],
             has_room: bits.take_flag()?,
-            granted: parse_optional(reservations, width, bits)?,
+            granted: Vec::new(),
             admitted: Vec::new(),
         };
+        for _ in 0..format.grants() {
+            (echo.granted).extend(parse_optional(reservations, width, bits)?);
+        }
         while echo.admitted.len() < ECHOED
             && let Some(reservation) = parse_optional(reservations + 1, width, bits)?
         {

@@ -46,6 +46,11 @@ impl Format {
         if self.has_orders { 8 } else { 3 }
     }
 
+    /// The longest [cycle](super::Echo::granted) of turns in the blobs.
+    pub fn grants(&self) -> usize {
+        if self.has_orders { 16 } else { 1 }
+    }
+
     /// The width of one of the reservations, the number after them, or none.
     pub(super) fn reservation_bits(&self) -> u32 {
         width_of(self.reservations as u64 + 1)

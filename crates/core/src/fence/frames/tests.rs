@@ -432,17 +432,17 @@ fn echo() {
         Echo {
             oldest_ask: [1, 2, 3],
             has_room: true,
-            granted: Some(9),
+            granted: vec![9],
             admitted,
         },
-        "010203956065a72a3dd0a9020000000000000000000000",
+        "01020315000000000000000000000082959daaf440a70a0000000000000000000000",
     );
     // A list of fewer ends with the padding, which is not written.
     check(true, |format| {
         let admitted = (0..=format.reservations, signs(format.rovers)).prop_map(admission);
         let fields = (
             any::<([u8; 3], bool)>(),
-            maybe(0..format.reservations),
+            vec(0..format.reservations, 0..=format.grants()),
             vec(admitted, 0..=ECHOED),
         );
         fields.prop_map(|((oldest_ask, has_room), granted, admitted)| Echo {

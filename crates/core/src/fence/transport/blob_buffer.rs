@@ -72,6 +72,7 @@ impl Kind {
         match self {
             Kind::Results => 1,
             Kind::Announcement => 8,
+            Kind::Urgent => 24,
             Kind::Orders | Kind::State | Kind::Snapshot | Kind::Replica => 4,
         }
     }
@@ -92,7 +93,7 @@ impl BlobBuffer {
             it.was_own = core::mem::take(&mut it.is_own);
             it.was_delivered |= core::mem::take(&mut it.is_delivered);
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
-            label.kind != Kind::Orders && it.idle_runs <= IDLE_RUNS
+            ![Kind::Orders, Kind::Urgent].contains(&label.kind) && it.idle_runs <= IDLE_RUNS
         });
     }
 
@@ -110,6 +111,28 @@ impl BlobBuffer {
         let own = self.blobs.iter().filter(|(_, it)| it.is_own);
         own.filter(|(label, it)| it.lane(label) != Lane::Repeats)
             .map(|(&label, _)| label)
+    }
+
+    /// How many its own urgent orders have.
+    pub fn urgent_pieces(&self) -> usize {
+        self.own_urgent().count()
+    }
+
+    /// The `nth` of those, over and over.
+    pub fn urgent_piece(&self, nth: usize) -> Option<BlobShare> {
+        let (&label, blob, row) = self
+            .own_urgent()
+            .nth(nth.checked_rem(self.urgent_pieces())?)?;
+        Some(BlobShare {
+            label,
+            share: blob.row(row)?,
+        })
+    }
+
+    fn own_urgent(&self) -> impl Iterator<Item = (&Label, &Blob, usize)> {
+        let own =
+            (self.blobs.iter().rev()).filter(|(label, it)| it.is_own && label.kind == Kind::Urgent);
+        own.flat_map(|(label, it)| (0..it.blob.pieces()).map(move |row| (label, &it.blob, row)))
     }
 
     /// Whether it offered this blob in the last run too.
@@ -246,7 +269,7 @@ impl BlobBuffer {
             pieces += it.blob.pieces();
             // An announcement has two runs, and must not lose what the first has brought. The newest snapshot may
             // have too few holders to arrive.
-            let is_late = ![Kind::Announcement, Kind::Replica].contains(&kind)
+            let is_late = ![Kind::Announcement, Kind::Urgent, Kind::Replica].contains(&kind)
                 && pieces - it.blob.pieces() >= self.budget.inward;
             *nth == kind.most() || is_late
         });
@@ -264,7 +287,9 @@ impl PendingBlob {
             Kind::Replica => Lane::Replica,
             Kind::Announcement if self.was_delivered => Lane::Repeats,
             Kind::Announcement => Lane::News,
-            Kind::Snapshot | Kind::State | Kind::Orders | Kind::Results => Lane::Rovers,
+            Kind::Snapshot | Kind::State | Kind::Orders | Kind::Urgent | Kind::Results => {
+                Lane::Rovers
+            }
         }
     }
 

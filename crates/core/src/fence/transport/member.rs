@@ -6,11 +6,12 @@ use core::ops::Range;
 
 use super::archive::Archive;
 use super::blob_buffer::BlobBuffer;
+use super::grant;
 use super::voter_entry::key_of;
-use crate::algorithms::BID_BITS;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::Timetable;
 use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::orders::{is_unheard, wait_of};
 use crate::snapshot::{Batch, Bundle, Entry, RowCipher, Snapshot, hash};
 use crate::wire::blob::OVERHEAD;
 use crate::wire::mix::mix;
@@ -27,6 +28,9 @@ const MOST_UNHEARD: usize = 8;
 /// The grades of urgency that tell newer snapshots from older.
 const SNAPSHOT_GRADES: u64 = 2;
 
+/// The most urgent orders that a rover sends in one run.
+const MOST_URGENT: u64 = 8;
+
 #[derive(Clone)]
 pub(super) struct Member {
     fleet: Arc<Fleet>,
@@ -42,6 +46,8 @@ pub(super) struct Member {
     /// Its entry in that run, and its orders after their bid.
     pub row: Option<Vec<u8>>,
     bundle: Option<(u32, Vec<u8>)>,
+    /// Its urgent orders go in their place, each by itself, after their wait.
+    urgent: (u8, Vec<Vec<u8>>),
     /// Whether the acceptors have a newer snapshot. Its state then serves only if no other rover has a later one.
     is_stale: bool,
     /// The key of the newest snapshot that any rover named in the last run. An older one would take its cells.
@@ -69,6 +75,7 @@ impl Member {
             run: 0,
             row: None,
             bundle: None,
+            urgent: Default::default(),
             is_stale: false,
             newest_named: 0,
             asked: Vec::new(),
@@ -87,6 +94,7 @@ impl Member {
             self.number = self.fleet.aliased().position(|it| it == alias)? as u16;
         }
         (self.run, self.row, self.bundle) = (keys.run(), None, None);
+        self.urgent.1.clear();
         self.archive.epoch_from = self.fleet.link().start.run;
         self.archive.start_run(self.run);
         Some(())
@@ -100,7 +108,13 @@ impl Member {
 
     pub fn enter(&mut self, entry: &Entry, bundle: Option<&Bundle>) {
         if let Some(row_cipher) = &self.row_cipher {
-            let (row, bundle) = row_cipher.seal_entry(self.id, self.run, entry, bundle);
+            let (id, run, urgent) = (self.id, self.run, bundle.filter(|it| it.is_urgent));
+            let (row, bundle) =
+                row_cipher.seal_entry(id, run, entry, bundle.filter(|it| !it.is_urgent));
+            if let Some(it) = urgent {
+                let wait = wait_of(it.bid(&self.fleet, run));
+                self.urgent = (wait, row_cipher.seal_urgent(id, run, &row, it));
+            }
             (self.row, self.bundle) = (Some(row), bundle);
         }
     }
@@ -126,6 +140,11 @@ impl Member {
         if let Some((bid, bytes)) = &self.bundle {
             let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
             blob_buffer.offer(Kind::Orders.label(key), bytes);
+        }
+        for (nth, bytes) in (0..MOST_URGENT).rev().zip(&self.urgent.1) {
+            let [wait, lot] = [self.urgent.0, bytes[0]].map(u64::from);
+            let key = wait << 32 | nth << 24 | lot << 16 | u64::from(row_cipher.alias(self.id));
+            blob_buffer.offer(Kind::Urgent.label(key), bytes);
         }
         self.first_asked(self.unheard)?;
         self.offer_results(blob_buffer)
@@ -178,17 +197,27 @@ impl Member {
         Some(())
     }
 
+    /// Whether it has urgent orders that no run has spread.
+    pub fn is_unheard(&self) -> bool {
+        !self.urgent.1.is_empty() && is_unheard(self.urgent.0)
+    }
+
     /// How much it wants its cell's blobs, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, blob_buffer: &BlobBuffer) -> u8 {
         let has_waited = blob_buffer.has_waited(label);
         let load = self.timetable.load();
         // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
-        let most = (1 << (self.timetable.format().urgency_bits() - order_bits)) - 1;
+        let grades = u64::min(
+            1 << self.timetable.format().urgency_bits(),
+            grant::REPEATED.into(),
+        );
+        let most = (grades >> order_bits) - 1;
         let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
         let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
-        let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
+        let wait = u64::from(wait_of((label.key >> StationId::BITS) as u32));
         (match label.kind {
+            Kind::Urgent => grant::urgency(self.is_unheard(), blob_buffer.urgent_pieces()).into(),
             // It may be the forced change without which no snapshot is of use.
             Kind::Announcement => graded(most - u64::from(!has_waited)),
             Kind::Snapshot | Kind::Replica => graded(most - 2 - age.min(SNAPSHOT_GRADES - 1)),

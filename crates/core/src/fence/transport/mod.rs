@@ -13,6 +13,7 @@ mod archive;
 mod batteries;
 mod blob_buffer;
 mod gather;
+mod grant;
 mod held;
 mod lock;
 mod member;

@@ -14,7 +14,7 @@ use crate::chain::{Disk, Entrant, Header};
 use crate::fence::frames::{Ask, Kind};
 use crate::fence::timetable::Timetable;
 use crate::fence::{Index, LinkEstimates};
-use crate::snapshot::{Inputs, Replica, WhyNot};
+use crate::snapshot::{Enclosed, Inputs, Replica, WhyNot};
 use crate::{Fleet, Run, RunReport, Stall, StationId};
 
 /// What comes before a proposal or a report.
@@ -52,6 +52,7 @@ pub(super) struct RelayState {
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
+    urgent: Vec<(StationId, Vec<u8>)>,
     states: Vec<Vec<u8>>,
     /// A rover's snapshot, if that is newer.
     handed: Option<Vec<u8>>,
@@ -81,6 +82,7 @@ impl RelayState {
             command: None,
             run: 0,
             bundles: Vec::new(),
+            urgent: Vec::new(),
             states: Vec::new(),
             has_deliveries: false,
             announcement: 0,
@@ -155,8 +157,13 @@ impl RelayState {
         newer(self, Kind::Replica).and_then(|it| self.hold(&it));
         self.handed = newer(self, Kind::Snapshot);
         self.states = blob_buffer.whole(Kind::State).map(|it| it.1).collect();
-        let bundles = blob_buffer.whole(Kind::Orders);
-        self.bundles = Vec::from_iter(bundles.map(|(key, bytes)| (key as StationId, bytes)));
+        [self.bundles, self.urgent] = [Kind::Orders, Kind::Urgent].map(|kind| {
+            Vec::from_iter(
+                blob_buffer
+                    .whole(kind)
+                    .map(|(key, bytes)| (key as StationId, bytes)),
+            )
+        });
         self.has_deliveries = blob_buffer.has_deliveries();
     }
 
@@ -164,7 +171,7 @@ impl RelayState {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
         self.has_committed |= is_decided;
-        (self.bundles, self.states, self.handed) = Default::default();
+        (self.bundles, self.urgent, self.states, self.handed) = Default::default();
     }
 
     fn id_of(&self, station: Index) -> StationId {
@@ -232,10 +239,12 @@ impl Drafter for RelayState {
             has_deliveries: self.has_deliveries,
         };
         let preface = postcard::to_allocvec(&preface).expect("plain data");
-        let bundles = Vec::from_iter(self.bundles.iter().map(|(alias, bytes)| (*alias, &**bytes)));
+        let [bundles, urgent] = [&self.bundles, &self.urgent]
+            .map(|all| Vec::from_iter(all.iter().map(|(alias, bytes)| (*alias, &**bytes))));
         let inputs = Inputs {
             rows: &rows,
             bundles: &bundles,
+            urgent: &urgent,
             states: &Vec::from_iter(self.states.iter().map(Vec::as_slice)),
             relays_down: &down,
         };
@@ -288,7 +297,16 @@ impl Drafter for RelayState {
             awaited,
             ..RunReport::new(run)
         };
-        Text::Report(postcard::to_extend(&report, preface).expect("plain data"))
+        let mut text = postcard::to_extend(&report, preface).expect("plain data");
+        let urgent = urgent
+            .iter()
+            .map(|it| Enclosed::heard(self.fleet.epoch(), run, it.1));
+        Enclosed::append(
+            &mut text,
+            load.longest_text(stations) - size_of::<u32>(),
+            urgent,
+        );
+        Text::Report(text)
     }
 
     fn is_quorum(&self, text: &[u8], votes: &[Index]) -> bool {

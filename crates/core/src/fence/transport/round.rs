@@ -1,6 +1,7 @@
 //! One run at one station, as its radio sees it: a plan for each block, and sealed frames.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::announcements::{Announcements, tag_of};
 use super::batteries;
@@ -15,7 +16,8 @@ use crate::chain::Header;
 use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
-use crate::snapshot::Proposal;
+use crate::snapshot::orders::Heard;
+use crate::snapshot::{Enclosed, Proposal, RowCipher};
 use crate::wire::mix::mix;
 use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall};
 
@@ -130,7 +132,8 @@ impl Round {
                 let blobs = &rover.blob_buffer;
                 let urgency = blobs.lacked().map(|it| member.urgency(it, blobs)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
-                rover.is_pressed = blobs.lacked().any(|it| it.kind == Kind::Announcement);
+                rover.is_pressed =
+                    blobs.lacked().any(|it| it.kind == Kind::Announcement) || member.is_unheard();
                 Some(())
             }
         }
@@ -177,6 +180,19 @@ impl Round {
         }
         self.preface = Some(preface);
         Some(())
+    }
+
+    /// See [`Carrier::letters`](crate::carrier::Carrier::letters).
+    pub fn letters(&self, row_cipher: &RowCipher, after: Option<Run>) -> Option<Vec<Heard>> {
+        let bundles = match self.player.text()? {
+            Text::Proposal(text) => row_cipher.bundles_of(Preface::split(text)?.1)?,
+            Text::Report(text) => Enclosed::read(
+                postcard::take_from_bytes::<RunReport>(Preface::split(text)?.1)
+                    .ok()?
+                    .1,
+            ),
+        };
+        Some(row_cipher.open_letters(&bundles, after))
     }
 
     /// Tells the player of all that it has sent in the block under way.

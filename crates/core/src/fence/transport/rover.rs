@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::blob_buffer::{BlobBuffer, Lane, Way};
+use super::grant::COPIES;
 use super::spread::{self, Text};
 use crate::Discard;
 use crate::fence::Index;
@@ -51,16 +52,27 @@ pub struct Rover {
 }
 
 /// One start of a listener that invited the rover to enter.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Cell {
     salt: u64,
     name: Name,
     holdings: Holdings,
     has_room: bool,
-    granted: Option<usize>,
+    granted: Vec<usize>,
     /// The rover's reservation, and which echo it last heard.
     reservation: Option<usize>,
     echoed: usize,
+}
+
+impl Cell {
+    fn own_turns(&self) -> impl Iterator<Item = usize> {
+        (0..self.granted.len()).filter(|&it| Some(self.granted[it]) == self.reservation)
+    }
+
+    fn granted_turns(&self) -> Option<Turns> {
+        let (own, cycle) = (self.own_turns().map(|it| 1 << it).sum(), self.granted.len());
+        (own != 0).then_some(Turns::Some { own, cycle })
+    }
 }
 
 impl Rover {
@@ -154,7 +166,7 @@ impl Rover {
                 true => Some(Turns::Shared {
                     reservation: cell.reservation?,
                 }),
-                false => (cell.granted? == cell.reservation?).then_some(Turns::Granted),
+                false => cell.granted_turns(),
             };
         }
         let is_kept =
@@ -192,19 +204,13 @@ impl Rover {
         self.rover_scheduler.listener_at(offset)
     }
 
-    /// Each reservation that it holds, after its listener and that one's salt. None stands for that listener's blobs.
-    pub(super) fn reservations(&self) -> impl Iterator<Item = (Index, u64, Option<usize>)> {
+    /// Each reservation that it holds, after its listener and that one's salt. Its turns in that listener's blobs follow the reservations' numbers.
+    pub(super) fn reservations(&self) -> impl Iterator<Item = (Index, u64, usize)> {
         self.cells.iter().flat_map(|(&listener, it)| {
-            let reservation = it
-                .reservation
-                .filter(|&it| it < self.timetable.reservations());
-            let blobs = reservation
-                .filter(|_| reservation == it.granted)
-                .map(|_| (listener, it.salt, None));
-            reservation
-                .map(|_| (listener, it.salt, reservation))
-                .into_iter()
-                .chain(blobs)
+            let count = self.timetable.reservations();
+            let reservation = it.reservation.filter(|&it| it < count);
+            let turns = it.own_turns().map(move |turn| count + turn);
+            (reservation.into_iter().chain(turns)).map(move |number| (listener, it.salt, number))
         })
     }
 
@@ -221,7 +227,14 @@ impl Rover {
 
     /// Chooses what to send at `offset` in the blobs. It hears nothing between its turns.
     pub(super) fn wrap_blob(&mut self, offset: usize, draw: u64) {
-        if let Some(blob) = (self.blob_buffer).due(&[Lane::News, Lane::Rovers], Way::Around, draw) {
+        let blobs = &self.blob_buffer;
+        let is_early = self.blobs.len() < COPIES * blobs.urgent_pieces();
+        let urgent = is_early
+            .then(|| blobs.urgent_piece(self.blobs.len()))
+            .flatten();
+        if let Some(blob) =
+            urgent.or_else(|| blobs.due(&[Lane::News, Lane::Rovers], Way::Around, draw))
+        {
             self.blob_buffer.note_sent(Way::Around, &blob);
             self.blobs.insert(offset, CellBlob { blob });
         }
@@ -299,7 +312,7 @@ impl Rover {
             name,
             holdings,
             has_room: false,
-            granted: None,
+            granted: Vec::new(),
             reservation: None,
             echoed: 0,
         };
@@ -357,8 +370,9 @@ impl Rover {
 impl Hash for Rover {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.is_barred, self.name, &self.entry, self.known_clone).hash(state);
-        (self.cells.iter())
-            .for_each(|(listener, it)| (listener, it.name, it.reservation, it.granted).hash(state));
+        (self.cells.iter()).for_each(|(listener, it)| {
+            (listener, it.name, it.reservation, &it.granted).hash(state)
+        });
         (self.spread.digest(), self.text().is_some(), self.is_decided).hash(state);
     }
 }

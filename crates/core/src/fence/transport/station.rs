@@ -26,6 +26,7 @@ use crate::fence::timetable::{Stage, Timetable};
 use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::orders::Heard;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::wire::mix::mix;
 use crate::{
@@ -267,6 +268,13 @@ impl Carrier for Fenced {
         self.round.as_ref()?.proposal.as_ref()
     }
 
+    fn letters(&self, after: Option<Run>) -> Vec<Heard> {
+        let row_cipher = self.member.as_ref().and_then(|it| it.row_cipher.as_ref());
+        let letters = (self.round.as_ref().zip(row_cipher))
+            .and_then(|(it, cipher)| it.letters(cipher, after));
+        letters.unwrap_or_default()
+    }
+
     fn takes_voters_entry(&self) -> bool {
         self.round.as_ref().is_some_and(|it| {
             let is_early = it.block.index < self.timetable.last(Stage::VoterEntries);
@@ -390,7 +398,7 @@ impl Carrier for Fenced {
         (self.relay_state.iter_mut()).for_each(|it| it.battery = batteries::level(percent));
     }
 
-    fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
+    fn reservations(&self) -> Vec<(Index, u64, usize)> {
         self.rover()
             .into_iter()
             .flat_map(Rover::reservations)

@@ -11,14 +11,15 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use self::moments::Placing;
-use self::order::{Order, OrderFate, OrderRefusal, Summary};
+use self::order::{MAX_URGENT_LEN, Order, OrderFate, OrderRefusal, Summary};
 use self::order_log::OrderLog;
 use self::owed::Owed;
 use crate::algorithms::ORDERS;
 use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
-use crate::snapshot::orders::{Item, Letter, Moment, Note, Receipt, content};
+use crate::snapshot::orders::{Heard, Item, Letter, Moment, Note, Receipt, Terms, content};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::{encode, load};
@@ -47,6 +48,8 @@ pub(crate) struct Outbox {
     holders: Vec<(OrderId, Holders)>,
     /// The latest orders for this rover alone. A sender that has lost its disk may withdraw one.
     received: VecDeque<Receipt>,
+    /// The last run that spread each open urgent order.
+    heard: Vec<(OrderId, Run)>,
     /// It has a record of its own.
     #[serde(skip)]
     log: OrderLog,
@@ -147,7 +150,10 @@ impl Outbox {
         let letter = Letter {
             id,
             given,
-            last_run: order.last_run.map(|run| run.min(u32::MAX.into())),
+            terms: Terms::new(
+                order.last_run.map(|run| run.min(u32::MAX.into())),
+                order.is_urgent,
+            ),
             to: order.to,
             text: order.text,
         };
@@ -158,7 +164,14 @@ impl Outbox {
         let was_taken_before = order.given.is_some()
             && (lineage.knows_order(id) || Some(run) <= self.log.lacks_through);
         match self.find(id) {
-            Some(first) if first.may_be_of(&letter) => return Ok(false),
+            _ if letter.is_urgent() && len > MAX_URGENT_LEN && MAX_URGENT_LEN < most => {
+                return Err(OrderRefusal::TooLongToBeUrgent(len));
+            }
+            Some(first) if first.may_be_of(&letter) => {
+                let is_news = |it: &Letter| it.id == id && letter.is_urgent() && !it.is_urgent();
+                let open = self.open.iter_mut().find(|it| is_news(&it.letter));
+                return Ok(open.map(|it| it.letter.terms = letter.terms).is_some());
+            }
             Some(_) => return Err(OrderRefusal::KeyReused),
             None if may_have_withdrawn && !lineage.knows_order(id) => {
                 self.remember(Summary::new(&letter, OrderFate::Unknown));
@@ -181,7 +194,7 @@ impl Outbox {
             }
             None if letter.is_past(given.run) => return Err(OrderRefusal::TooLate(taken)),
             None => {
-                self.check_room(letter.to)?;
+                self.check_room(&letter)?;
                 self.taken_before.extend(was_taken_before.then_some(id));
                 self.open.push_back(Open {
                     letter,
@@ -197,9 +210,13 @@ impl Outbox {
         Ok(true)
     }
 
-    fn check_room(&self, to: Option<StationId>) -> Result<(), OrderRefusal> {
-        let waiting = self.open.iter().filter(|it| it.letter.to == to).count();
-        let most = match to.is_some() && self.open.len() >= CROWDED {
+    /// Urgent orders have room of their own.
+    fn check_room(&self, letter: &Letter) -> Result<(), OrderRefusal> {
+        let queue = |it: &Letter| (it.to, it.is_urgent());
+        let waiting = (self.open.iter())
+            .filter(|it| queue(&it.letter) == queue(letter))
+            .count();
+        let most = match letter.to.is_some() && self.open.len() >= CROWDED {
             true => MAX_WAITING_IF_CROWDED,
             false => MAX_WAITING,
         };
@@ -232,6 +249,10 @@ impl Outbox {
         Some(self.find(id)?.span?.0)
     }
 
+    pub fn heard(&self, id: OrderId) -> Option<Run> {
+        Some(self.heard.iter().find(|it| it.0 == id)?.1)
+    }
+
     pub fn text(&self, id: OrderId) -> Option<&str> {
         Some(&self.open.iter().find(|it| it.letter.id == id)?.letter.text)
     }
@@ -255,18 +276,19 @@ impl Outbox {
         let is_due = |letter: &Letter, carried| {
             !letter.is_past(run) && !snapshot.holds_back(fleet, id, letter, carried)
         };
-        let open = self.open.iter().filter(|it| {
-            let holders = latest.holders.iter().find(|own| own.0 == it.letter.id);
-            it.taken <= run
-                && holders.is_none_or(|it| snapshot.has_any_but(fleet, &it.1))
-                && is_open(&it.letter)
-                && is_due(&it.letter, it.carried)
-                && !it.may_have_been_withdrawn(sender)
+        let holders = |it: &Open| latest.holders.iter().find(|own| own.0 == it.letter.id);
+        let offered = (self.open.iter()).filter(|it| {
+            it.taken <= run && is_open(&it.letter) && !it.may_have_been_withdrawn(sender)
         });
-        let (due, open) = (
-            open.clone(),
-            open.filter_map(|it| Some((it.waits_since(sender, run)?, Item::Letter(&it.letter)))),
-        );
+        let due = offered.clone().filter(|it| {
+            holders(it).is_none_or(|it| snapshot.has_any_but(fleet, &it.1))
+                && is_due(&it.letter, it.carried)
+        });
+        if let Some(urgent) = latest.urgent_bundle(fleet, due.clone()) {
+            return Some(urgent);
+        }
+        let open = (due.clone())
+            .filter_map(|it| Some((it.waits_since(sender, run)?, Item::Letter(&it.letter))));
         let broadcasts = (latest.log.broadcasts.iter())
             .filter(|it| it.lacks_result && !is_open(&it.letter) && is_due(&it.letter, None))
             .map(|it| (run + 1, Item::Letter(&it.letter)));
@@ -293,20 +315,101 @@ impl Outbox {
         let is_spare = waiting.iter().all(|it| it.0 > run);
         let waiting = waiting.into_iter().filter(|it| is_spare || it.0 <= run);
         Bundle::fill(fleet, waiting).or_else(|| {
-            // Two shifts may share a single run, in which the sender cannot yet know that the addressee is there.
-            let may_return = |to| {
-                snapshot
-                    .last_heard(fleet, to)
-                    .is_some_and(|it| run <= it + KEPT_RUNS)
+            // The sender cannot know whether this run is its last, or has the addressee. Relays keep the last repeats.
+            fleet.fence()?;
+            let may_come = |it: &&Open| {
+                let heard = it.letter.to.and_then(|to| snapshot.last_heard(fleet, to));
+                run <= heard.unwrap_or(it.taken) + KEPT_RUNS && !it.letter.is_past(run)
             };
-            let due =
-                due.filter(|it| fleet.fence().is_some() && it.letter.to.is_some_and(may_return));
-            let mut due = Vec::from_iter(due.map(|it| &it.letter));
-            due.sort_by_key(|it| it.to.map(|to| mix(run, to.into())));
-            let bundle =
-                Bundle::fill(fleet, due.into_iter().map(|it| (run + 1, Item::Letter(it))))?;
-            Some(bundle.only_if_heard())
+            let repeats = due.chain(offered.filter(|it| holders(it).is_some()));
+            let mut repeats = Vec::from_iter(repeats.filter(may_come));
+            repeats.sort_by_key(|it| mix(run, u64::from_le_bytes(it.letter.content())));
+            let items = repeats.iter().map(|it| (run + 1, Item::Letter(&it.letter)));
+            let carried =
+                |letter: &Letter| repeats.iter().find(|it| it.letter.id == letter.id)?.carried;
+            Some(Bundle::fill(fleet, items)?.into_repeats(|it| carried(it).unwrap_or(run)))
         })
+    }
+
+    /// The urgent orders among the `due` that no run has spread, or else those that none has carried.
+    fn urgent_bundle<'a>(
+        &self,
+        fleet: &Fleet,
+        due: impl Iterator<Item = &'a Open>,
+    ) -> Option<Bundle> {
+        let urgent = due.filter(|it| it.letter.is_urgent() && it.carried.is_none());
+        let mut urgent = Vec::from_iter(
+            urgent.map(|it| (count(self.heard(it.letter.id)), Item::Letter(&it.letter))),
+        );
+        let has_unheard = urgent.iter().any(|it| it.0 == 0);
+        urgent.retain(|it| it.0 == 0 || !has_unheard);
+        let mut bundle = Bundle::fill(fleet, urgent.into_iter())?;
+        bundle.is_urgent = true;
+        Some(bundle)
+    }
+
+    /// Takes what rover `id` has `heard` in `run`, and the `decision` if it commits. Returns the urgent orders and its
+    /// own that are in no result of its.
+    pub fn receive(
+        &mut self,
+        id: StationId,
+        run: Run,
+        heard: Vec<Heard>,
+        decision: Option<&Decision>,
+    ) -> Vec<Value> {
+        let shown = decision.and_then(|it| Vec::<Shown>::deserialize(&it.result[ORDERS]).ok());
+        let shown = shown.iter().flatten();
+        let mut known = Vec::from_iter(shown.map(|it| (it.from, content(it.id, it.to, &it.text))));
+        let mut received = Vec::new();
+        for Heard {
+            from,
+            letter,
+            offered,
+            carried,
+        } in heard
+        {
+            let (content, is_own) = (letter.content(), letter.to == Some(id));
+            // Any but an urgent order waits for a commit. A repeat to all is news only after an absence.
+            let is_due =
+                match letter.is_urgent() && offered == run && carried.is_none_or(|it| it == run) {
+                    true => true,
+                    false => {
+                        decision.is_some()
+                            && (is_own
+                                || offered < run && (letter.to.is_none() || letter.is_urgent()))
+                    }
+                };
+            if !is_due || letter.is_past(run) || known.contains(&(from, content)) {
+                continue;
+            }
+            known.push((from, content));
+            received.push(letter.shown(from));
+            if from == id && offered == run && self.open.iter().any(|it| it.letter.id == letter.id)
+            {
+                self.heard.retain(|it| it.0 != letter.id);
+                self.heard.push((letter.id, run));
+            }
+            if let Some(carried) = carried.filter(|_| is_own && decision.is_some()) {
+                self.owe(
+                    run + 1,
+                    Receipt {
+                        from,
+                        content,
+                        run: carried,
+                        is_for_all: false,
+                    },
+                );
+            }
+        }
+        received
+    }
+
+    fn owe(&mut self, since: Run, receipt: Receipt) {
+        self.owed.add(since, receipt);
+        if !receipt.is_for_all && self.received.iter().all(|it| it.content != receipt.content) {
+            self.received.push_back(receipt);
+            (self.received).drain(..self.received.len().saturating_sub(MAX_WAITING));
+        }
     }
 
     /// Takes the orders in the result of `run`, which rover `id` is saving before `next_run`. Returns
@@ -327,11 +430,7 @@ impl Outbox {
                 run,
                 is_for_all: order.to.is_none(),
             };
-            self.owed.add(next_run, receipt);
-            if !receipt.is_for_all && self.received.iter().all(|it| it.content != receipt.content) {
-                self.received.push_back(receipt);
-                (self.received).drain(..self.received.len().saturating_sub(MAX_WAITING));
-            }
+            self.owe(next_run, receipt);
             if order.from == id {
                 self.log.hold_result(receipt.content, run);
             }
@@ -554,6 +653,7 @@ impl Outbox {
         let is_open = |id| self.open.iter().any(|it| it.letter.id == id);
         self.taken_before.retain(|&id| is_open(id));
         self.holders.retain(|it| is_open(it.0));
+        self.heard.retain(|it| is_open(it.0));
     }
 
     /// Changes the fate of orders that are no longer offered.
@@ -578,11 +678,11 @@ impl Open {
             (None, _) => Some(since),
             (Some(heard), _) if heard == sender.snapshot.run() => Some(since),
             // Orders for a rover that is away hold up no other, until it is their last chance.
-            (Some(_), None) if self.letter.last_run == Some(run) => Some(since),
+            (Some(_), None) if self.letter.last_run() == Some(run) => Some(since),
             (Some(_), None) => Some(run + 1),
             // It may be back for just one run, or too late for the next.
             (Some(heard), Some(_)) => {
-                let cannot_wait = heard? >= self.taken || self.letter.last_run.is_some();
+                let cannot_wait = heard? >= self.taken || self.letter.last_run().is_some();
                 (cannot_wait && run <= heard? + AWAITED_RUNS).then_some(run + 1)
             }
         }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::{OrderId, Run, StationId};
 
+/// The most bytes of an urgent order's text.
+pub(super) const MAX_URGENT_LEN: usize = 200;
+
 /// A message for the fleet or for one rover.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
@@ -18,6 +21,8 @@ pub struct Order {
     pub text: String,
     /// No later run carries it.
     pub last_run: Option<Run>,
+    /// Whether it goes ahead of all others, and also in runs that abort.
+    pub is_urgent: bool,
     /// If a disk has taken it before: the first run that could then have carried it.
     pub given: Option<Run>,
     /// The place that this disk gave it among the orders with that `given`.
@@ -64,6 +69,9 @@ pub enum OrderRefusal {
         /// The room.
         most: usize,
     },
+    /// The text is too long to go ahead of others.
+    #[error("the text has {0} bytes, but an urgent order may have {MAX_URGENT_LEN}")]
+    TooLongToBeUrgent(usize),
     /// The sender or the addressee is no rover.
     #[error("station {0} is not a rover of this fleet")]
     NotARover(StationId),
@@ -101,13 +109,13 @@ impl Summary {
             id: letter.id,
             content: letter.content(),
             fate,
-            span: Some((letter.given, letter.last_run)),
+            span: Some((letter.given, letter.last_run())),
         }
     }
 
     pub fn may_be_of(&self, letter: &Letter) -> bool {
         [letter.content(), Content::default()].contains(&self.content)
-            && self.span.is_none_or(|it| it.1 == letter.last_run)
+            && self.span.is_none_or(|it| it.1 == letter.last_run())
     }
 
     pub fn is_delivered(&self) -> bool {

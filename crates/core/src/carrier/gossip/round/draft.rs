@@ -2,13 +2,18 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use super::Round;
 use crate::StationId;
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::gossip::table::row::FIRST_VALUE;
 use crate::snapshot::entry::bid_field;
+use crate::snapshot::orders::{Heard, is_urgent, wait_of};
 use crate::snapshot::{Bundle, Digest, Entry, Papers, Proposal, Snapshot, WhyNot};
+
+/// The most senders of urgent orders whose bundles every rover fetches in a run, though no result has room for all.
+const MAX_URGENT_SENDERS: usize = 12;
 
 /// A proposal that this station holds.
 #[derive(Clone)]
@@ -70,7 +75,39 @@ impl Round {
         let is_lacking = seems_final && self.draft.is_none();
         let lacking =
             (is_lacking && (wanted.is_some() || self.lacks_snapshot(snapshot))).then_some(topic);
-        catch_up.need(senders.into_iter().map(Topic::Orders).chain(lacking));
+        let mut urgent = self.urgent_senders();
+        urgent.retain(|it| !senders.contains(it));
+        let senders = senders.into_iter().chain(urgent);
+        catch_up.need(senders.map(Topic::Orders).chain(lacking));
+    }
+
+    /// Those that have arrived. They need no proposal.
+    pub fn urgent_letters(&self, catch_up: &CatchUp) -> Vec<Heard> {
+        let mut heard = Vec::new();
+        for from in (self.urgent_senders().into_iter()).filter(|_| self.table.len() > 1) {
+            let bundle: Bundle = catch_up.get(Topic::Orders(from)).unwrap_or_default();
+            heard.extend(bundle.urgent_letters().map(|it| Heard {
+                from,
+                letter: it.clone(),
+                offered: self.run,
+                carried: None,
+            }));
+        }
+        heard
+    }
+
+    fn urgent_senders(&self) -> Vec<StationId> {
+        let mut bids = Vec::from_iter(self.bids().filter(|it| is_urgent(wait_of(it.1))));
+        bids.sort_by_key(|&(id, bid)| Reverse((bid, id)));
+        Vec::from_iter(bids.into_iter().take(MAX_URGENT_SENDERS).map(|it| it.0))
+    }
+
+    fn bids(&self) -> impl Iterator<Item = (StationId, u32)> {
+        bid_field(&self.fleet).into_iter().flat_map(move |field| {
+            let present = self.table.present().iter();
+            let bidders = present.filter(move |&id| self.table.row(id)[FIRST_VALUE + field] != 0);
+            bidders.filter_map(move |id| Some((id, self.table.get(id)?.values[field])))
+        })
     }
 
     /// Drafts the best proposal that it can, unless it holds one. That leaves out the orders that have
@@ -105,13 +142,7 @@ impl Round {
 
     /// The senders whose bundles the table wants, and those that have arrived.
     fn bundles(&self, catch_up: &mut CatchUp) -> (Vec<StationId>, Vec<(StationId, Bundle)>) {
-        let (table, mut bundles) = (&self.table, Vec::new());
-        let bidders = bid_field(&self.fleet).into_iter().flat_map(|field| {
-            let present = table.present().iter();
-            present.filter(move |&id| table.row(id)[FIRST_VALUE + field] != 0)
-        });
-        let bidders = Vec::from_iter(bidders.filter_map(|id| Some((id, table.get(id)?))));
-        let wanted = Bundle::wanted(&self.fleet, &bidders);
+        let (wanted, mut bundles) = (Bundle::winners(self.bids()), Vec::new());
         for &(sender, bid) in &wanted {
             match catch_up.get::<Bundle>(Topic::Orders(sender)) {
                 Some(it) if it.has_bid(&self.fleet, self.run, bid) => bundles.push((sender, it)),

@@ -67,7 +67,7 @@ impl Cell {
 
     pub fn begin_echoes(&mut self, context: &Context, block: &Block) {
         if block.nth + GRANTING_ECHOES >= context.timetable.contests() {
-            self.reservations.grant();
+            self.reservations.grant(context.format().grants());
         }
     }
 

@@ -3,6 +3,7 @@
 
 use alloc::vec::Vec;
 
+use super::super::grant;
 use crate::fence::frames::{Admission, ECHOED, Echo, Sign};
 
 #[derive(Clone, Hash)]
@@ -10,7 +11,7 @@ pub(super) struct ReservationTable {
     reservations: usize,
     /// In the order of their reservations.
     admitted: Vec<Admitted>,
-    granted: Option<usize>,
+    granted: Vec<usize>,
 }
 
 #[derive(Clone, Hash)]
@@ -27,7 +28,7 @@ impl ReservationTable {
         ReservationTable {
             reservations,
             admitted: Vec::new(),
-            granted: None,
+            granted: Vec::new(),
         }
     }
 
@@ -47,11 +48,12 @@ impl ReservationTable {
         }
     }
 
-    /// Gives the blobs to the reservation that wants them most, unless it has given them.
-    pub fn grant(&mut self) {
-        let keen = (0..self.given()).filter(|&it| self.admitted[it].urgency > 0);
-        let keenest = keen.rev().max_by_key(|&it| self.admitted[it].urgency);
-        self.granted = self.granted.or(keenest);
+    /// Gives out the blobs in a cycle of up to so many `turns`, unless it has given them.
+    pub fn grant(&mut self, turns: usize) {
+        if self.granted.is_empty() {
+            let urgencies = self.admitted[..self.given()].iter().map(|it| it.urgency);
+            self.granted = grant::cycle(&Vec::from_iter(urgencies), turns);
+        }
     }
 
     pub fn echo(&self, oldest_ask: [u8; 3], has_room: bool) -> Echo {
@@ -62,7 +64,7 @@ impl ReservationTable {
         Echo {
             oldest_ask,
             has_room,
-            granted: self.granted,
+            granted: self.granted.clone(),
             admitted: self.due().into_iter().map(admission).collect(),
         }
     }
@@ -85,10 +87,10 @@ fn blobs_stay_with_the_reservation_that_they_were_given_to() {
     let mut reservation_table = ReservationTable::new(2);
     for number in [0, 1] {
         reservation_table.hear(Sign::new(number, 2, 0), 1 + number as u8);
-        reservation_table.grant();
+        reservation_table.grant(1);
         assert_eq!(
             reservation_table.granted,
-            Some(0),
+            [0],
             "guard: blobs for a second reservation"
         );
     }

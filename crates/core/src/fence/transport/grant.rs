@@ -1,0 +1,54 @@
+//! How a listener shares out the turns of its cell's blobs, by the urgency that each entry states.
+
+use alloc::vec::Vec;
+
+/// An urgency from here on is of urgent orders, and says how many pieces they have.
+pub(super) const REPEATED: u8 = 240;
+const UNHEARD: u8 = 248;
+const MOST_PIECES: usize = 8;
+
+/// Frames are lost, so each piece of an urgent order that no run has spread is sent so often, if there is time.
+pub(super) const COPIES: usize = 3;
+
+/// That of a rover whose urgent orders have so many `pieces`.
+pub(super) fn urgency(is_unheard: bool, pieces: usize) -> u8 {
+    (if is_unheard { UNHEARD } else { REPEATED }) + pieces.clamp(1, MOST_PIECES) as u8 - 1
+}
+
+/// The reservation that has each of up to so many `turns`. Their number comes by luck, so what matters most is first.
+/// Repeats leave half to the keenest other, since they go on for as long as no run commits.
+pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
+    let pieces = |first: u8| {
+        let count = move |it: u8| {
+            it.checked_sub(first)
+                .map(usize::from)
+                .filter(|&it| it < MOST_PIECES)
+        };
+        let each = urgencies.iter().enumerate();
+        each.flat_map(move |(place, &it)| {
+            core::iter::repeat_n(place, count(it).map_or(0, |it| it + 1))
+        })
+    };
+    let others = (0..urgencies.len()).filter(|&it| (1..REPEATED).contains(&urgencies[it]));
+    let keenest = others.rev().max_by_key(|&it| urgencies[it]);
+    let copies = |first| (0..COPIES).flat_map(move |_| pieces(first));
+    let mut cycle = Vec::from_iter(copies(UNHEARD).take(turns));
+    let left = turns - cycle.len();
+    cycle.extend(copies(REPEATED).take(if keenest.is_some() { left / 2 } else { left }));
+    let rest = if cycle.is_empty() {
+        1
+    } else {
+        turns - cycle.len()
+    };
+    cycle.extend(keenest.into_iter().cycle().take(rest));
+    cycle
+}
+
+#[test]
+fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
+    let (new, long, old) = (urgency(true, 1), urgency(true, 2), urgency(false, 1));
+    assert_eq!(cycle(&[2, 9, 9, 0], 8), [1]);
+    assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 0, 1, 1, 1]);
+    assert_eq!(cycle(&[old, long, 239, new], 5), [1, 1, 3, 1, 1]);
+    assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 1, 4, 4]);
+}
