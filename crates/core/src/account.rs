@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::algorithms::{Values, places, rearranged};
 use crate::fleet::lengths::gossip::claimant_room;
 use crate::snapshot::entry::bid_field;
-use crate::snapshot::orders::Heard;
+use crate::snapshot::orders::Brought;
 use crate::snapshot::{Bundle, Caveat, Entry, Proposal, Snapshot, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
@@ -419,7 +419,7 @@ impl Account {
         &mut self,
         run: Run,
         decided: Option<Decided>,
-        heard: Vec<Heard>,
+        heard: Vec<Brought>,
         heard_copy: bool,
     ) {
         let outbox = self.outbox.clone();

@@ -12,7 +12,7 @@ use crate::chain::{Disk, Header, Named};
 use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
-use crate::snapshot::orders::Heard;
+use crate::snapshot::orders::Brought;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, StationId};
 
@@ -110,7 +110,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn proposal(&self) -> Option<&Arc<Proposal>>;
 
     /// The orders that the run has brought to a rover, of those that were offered `after` a run. Oldest first.
-    fn letters(&self, after: Option<Run>) -> Vec<Heard>;
+    fn letters(&self, after: Option<Run>) -> Vec<Brought>;
 
     /// Whether a fixed station has yet to enter as a voter, and still may.
     fn takes_voters_entry(&self) -> bool {

@@ -51,7 +51,7 @@ pub(crate) enum Terms {
 
 /// An order that a run has brought to a rover, whether or not it is in the result.
 #[derive(Clone, Debug)]
-pub(crate) struct Heard {
+pub(crate) struct Brought {
     pub from: StationId,
     pub letter: Letter,
     /// The run to which it was offered, and any that has carried it.

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use super::dispatches::Dispatch;
 use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::{Standing, bid_field, clear};
-use super::orders::{self, Heard, Note};
+use super::orders::{self, Brought, Note};
 use super::rows::{Rows, rovers};
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, words};
 use super::settle::{Arrears, Owed, Receipts};
@@ -138,8 +138,8 @@ impl RowCipher {
 
     /// The letters in those `bundles` that are from `after` a run, oldest first. It leaves out what is withdrawn, and
     /// what comes from hardware that has since been shut out.
-    pub fn open_letters(&self, bundles: &[Enclosed], after: Option<Run>) -> Vec<Heard> {
-        let mut heard: Vec<Heard> = Vec::new();
+    pub fn open_letters(&self, bundles: &[Enclosed], after: Option<Run>) -> Vec<Brought> {
+        let mut heard: Vec<Brought> = Vec::new();
         for enclosed in bundles.iter().filter(|it| Some(it.run) > after) {
             let is_trusted =
                 |id| self.fleet.is_rover(id) && self.fleet.joined(id) <= enclosed.epoch;
@@ -149,7 +149,7 @@ impl RowCipher {
             };
             let runs = (bundle.carried.into_iter()).chain(core::iter::repeat(enclosed.run));
             heard.extend(
-                (bundle.letters.into_iter().zip(runs)).map(|(letter, run)| Heard {
+                (bundle.letters.into_iter().zip(runs)).map(|(letter, run)| Brought {
                     from,
                     letter,
                     offered: enclosed.run,

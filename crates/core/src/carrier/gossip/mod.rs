@@ -18,7 +18,7 @@ use self::round::Round;
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::{Carrier, Command, Progress};
 use crate::snapshot::decision::PackedDecision;
-use crate::snapshot::orders::Heard;
+use crate::snapshot::orders::Brought;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot, WhyNot};
 use crate::{Decision, Fleet, Keys, Received, Run, RunReport, Slot, Stall, StationId};
 
@@ -128,7 +128,7 @@ impl Carrier for Gossiper {
         self.round.as_ref()?.proposal()
     }
 
-    fn letters(&self, _: Option<Run>) -> Vec<Heard> {
+    fn letters(&self, _: Option<Run>) -> Vec<Brought> {
         (self.round.as_ref()).map_or_else(Vec::new, |it| it.urgent_letters(&self.catch_up))
     }
 

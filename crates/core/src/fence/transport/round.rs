@@ -16,7 +16,7 @@ use crate::chain::Header;
 use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
-use crate::snapshot::orders::Heard;
+use crate::snapshot::orders::Brought;
 use crate::snapshot::{Enclosed, Proposal, RowCipher};
 use crate::wire::mix::mix;
 use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall};
@@ -183,7 +183,7 @@ impl Round {
     }
 
     /// See [`Carrier::letters`](crate::carrier::Carrier::letters).
-    pub fn letters(&self, row_cipher: &RowCipher, after: Option<Run>) -> Option<Vec<Heard>> {
+    pub fn letters(&self, row_cipher: &RowCipher, after: Option<Run>) -> Option<Vec<Brought>> {
         let bundles = match self.player.text()? {
             Text::Proposal(text) => row_cipher.bundles_of(Preface::split(text)?.1)?,
             Text::Report(text) => Enclosed::read(

@@ -26,7 +26,7 @@ use crate::fence::timetable::{Stage, Timetable};
 use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
-use crate::snapshot::orders::Heard;
+use crate::snapshot::orders::Brought;
 use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::wire::mix::mix;
 use crate::{
@@ -268,7 +268,7 @@ impl Carrier for Fenced {
         self.round.as_ref()?.proposal.as_ref()
     }
 
-    fn letters(&self, after: Option<Run>) -> Vec<Heard> {
+    fn letters(&self, after: Option<Run>) -> Vec<Brought> {
         let row_cipher = self.member.as_ref().and_then(|it| it.row_cipher.as_ref());
         let letters = (self.round.as_ref().zip(row_cipher))
             .and_then(|(it, cipher)| it.letters(cipher, after));

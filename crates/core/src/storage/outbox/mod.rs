@@ -19,7 +19,7 @@ use self::order_log::OrderLog;
 use self::owed::Owed;
 use crate::algorithms::ORDERS;
 use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
-use crate::snapshot::orders::{Heard, Item, Letter, Moment, Note, Receipt, Terms, content};
+use crate::snapshot::orders::{Brought, Item, Letter, Moment, Note, Receipt, Terms, content};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::{encode, load};
@@ -354,14 +354,14 @@ impl Outbox {
         &mut self,
         id: StationId,
         run: Run,
-        heard: Vec<Heard>,
+        heard: Vec<Brought>,
         decision: Option<&Decision>,
     ) -> Vec<Value> {
         let shown = decision.and_then(|it| Vec::<Shown>::deserialize(&it.result[ORDERS]).ok());
         let shown = shown.iter().flatten();
         let mut known = Vec::from_iter(shown.map(|it| (it.from, content(it.id, it.to, &it.text))));
         let mut received = Vec::new();
-        for Heard {
+        for Brought {
             from,
             letter,
             offered,

@@ -9,7 +9,7 @@ use crate::StationId;
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::gossip::table::row::FIRST_VALUE;
 use crate::snapshot::entry::bid_field;
-use crate::snapshot::orders::{Heard, is_urgent, wait_of};
+use crate::snapshot::orders::{Brought, is_urgent, wait_of};
 use crate::snapshot::{Bundle, Digest, Entry, Papers, Proposal, Snapshot, WhyNot};
 
 /// The most senders of urgent orders whose bundles every rover fetches in a run, though no result has room for all.
@@ -82,11 +82,11 @@ impl Round {
     }
 
     /// Those that have arrived. They need no proposal.
-    pub fn urgent_letters(&self, catch_up: &CatchUp) -> Vec<Heard> {
+    pub fn urgent_letters(&self, catch_up: &CatchUp) -> Vec<Brought> {
         let mut heard = Vec::new();
         for from in (self.urgent_senders().into_iter()).filter(|_| self.table.len() > 1) {
             let bundle: Bundle = catch_up.get(Topic::Orders(from)).unwrap_or_default();
-            heard.extend(bundle.urgent_letters().map(|it| Heard {
+            heard.extend(bundle.urgent_letters().map(|it| Brought {
                 from,
                 letter: it.clone(),
                 offered: self.run,
