@@ -150,9 +150,8 @@ impl Judge {
                 let is_recorded = !self.facts.orders.is_empty();
                 match self.facts.orders.get_mut(&(from, text)) {
                     Some(sent) if sent.last_run.is_none_or(|last| run <= last) => {
-                        if sent.to == Some(station) {
-                            sent.received = Some(sent.received.map_or(run, |it| it.min(run)));
-                        }
+                        let own = (sent.to == Some(station)).then_some(run);
+                        sent.received = sent.received.into_iter().chain(own).min();
                     }
                     _ if is_recorded => {
                         let detail =
