@@ -45,6 +45,7 @@ Older entries use older words, which the first of these lists.
 | [Timetables that take turns](timetables-that-take-turns.md) | One conductor plays each side of a break in its own part of the period | Stands, but not on shards |
 | [Changes in the core](changes-in-the-core.md) | One pending epoch, and a search that plays changes over the air | In part. [A commit](a-change-is-a-commit.md) replaced its rule for when an epoch begins |
 | [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
+| [A fourth search for lines to cut](a-fourth-search-for-lines-to-cut.md) | The redesigns left little behind, so only features can shrink the tree. What each weighs | Record |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
