@@ -24,6 +24,7 @@ mod keys;
 mod last_seen;
 mod notes;
 mod orders;
+mod records;
 mod report;
 mod status;
 mod submission;
@@ -40,9 +41,11 @@ pub use jiff::Timestamp;
 pub use keys::KeyPage;
 pub use last_seen::LastSeen;
 pub use orders::{NewOrder, OrderReport, OrderStatus};
+pub use quiet_mesh_core::reports::RecordFate;
 pub use quiet_mesh_core::{
     Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, TotalFate, TotalReport, Tracked,
 };
+pub use records::{NewCondition, NewRecord, RecordReport, Reporting, Window, Windows};
 pub use report::{
     AbortReport, RecoveryReport, Row, Rows, RunHistory, RunPage, RunReport, RunStatus, Values,
 };

@@ -88,6 +88,9 @@ pub struct Status {
     pub dropped: u64,
     /// Its battery's level in percent, if its folder gives one.
     pub battery: Option<u8>,
+    /// A rover's part in the fleet's reports, if it has any.
+    #[serde(default)]
+    pub reports: Option<crate::Reporting>,
     /// The run under way.
     pub progress: RunProgress,
     /// What the operator should act on.

@@ -62,6 +62,54 @@ pub struct StationCost {
     pub europe: Option<DutyLimit>,
 }
 
+/// The window for reports.
+#[derive(Clone, Serialize)]
+pub struct WindowCost {
+    /// One rover's room for records in it.
+    pub bytes: usize,
+    pub bytes_a_day: f64,
+    pub window_seconds: f64,
+    /// In one window, as a mean. The run's figures include these.
+    pub rover_joules: Option<f64>,
+    pub relay_joules: Option<f64>,
+}
+
+impl WindowCost {
+    pub(crate) fn of(
+        run: &RunCost,
+        scenario: &Scenario,
+        metered: Option<&Metered>,
+    ) -> Option<Self> {
+        let (Metered { timing, duties }, bytes) = (metered?, scenario.class.reports);
+        timing.window()?;
+        let power = RadioProfile::of(run.radio).and_then(|it| it.power);
+        let joules = |is_fixed: bool, kit| {
+            let mut used = RadioUse::default();
+            let all = scenario.stations.iter().zip(duties);
+            (all.filter(|it| it.0.is_in_fence() == is_fixed)).for_each(|it| used += it.1.in_window);
+            Some(joules(used, timing.window_seconds(), power?, kit))
+        };
+        Some(WindowCost {
+            bytes,
+            bytes_a_day: bytes as f64 * 86_400.0 / run.cycle_seconds,
+            window_seconds: timing.window_seconds(),
+            rover_joules: joules(false, None),
+            relay_joules: joules(true, run.kit),
+        })
+    }
+}
+
+/// What a radio takes in so many `seconds` of such use.
+fn joules(used: RadioUse, seconds: f64, power: PowerDraw, kit: Option<Kit>) -> f64 {
+    let [transmit, listen, full_power] =
+        [used.transmit, used.listen, used.full_power].map(|it| used.share(it));
+    let mean_mw = transmit * power.transmit_mw
+        + full_power * kit.map_or(0.0, |it| it.amplifier_mw())
+        + listen * power.listen_mw
+        + (1.0 - transmit - listen) * power.idle_mw;
+    mean_mw * seconds / 1e3
+}
+
 impl RunCost {
     /// With a fence, it follows from what was `metered` on the fleet `own`, which may have another radio.
     pub(crate) fn of(
@@ -159,14 +207,7 @@ impl StationCost {
             (timing.planned_seconds(), timing.period_ns as f64 / 1e9);
         let [transmit_seconds, listen_seconds, full_power_seconds] =
             [used.transmit, used.listen, used.full_power].map(|it| used.share(it) * air_seconds);
-        let idle_seconds = air_seconds - transmit_seconds - listen_seconds;
-        let joules = |power: PowerDraw| {
-            (transmit_seconds * power.transmit_mw
-                + full_power_seconds * kit.map_or(0.0, |it| it.amplifier_mw())
-                + listen_seconds * power.listen_mw
-                + idle_seconds * power.idle_mw)
-                / 1e3
-        };
+        let joules = |power| joules(used, air_seconds, power, kit);
         let season_watt_hours = |power: PowerDraw| {
             let asleep = (cycle_seconds - air_seconds) * power.sleep_mw / 1e3;
             (joules(power) + asleep) / cycle_seconds * 24.0 * SEASON_DAYS

@@ -23,6 +23,8 @@ const TENTHS: usize = 11;
 #[derive(Clone, Default)]
 pub(crate) struct Duty {
     pub radio: RadioUse,
+    /// The part of that in the window for reports.
+    pub in_window: RadioUse,
     by_phase: Vec<(PhaseKind, RadioUse)>,
     /// The longest time without a gap that is as long as what went before it.
     pub longest_burst_ns: u64,
@@ -109,6 +111,12 @@ impl Duty {
     pub fn count(&mut self, plan: &Plan, block: &Block, timing: &Timing) {
         let used = RadioUse::of(plan, block);
         self.radio += used;
+        if timing
+            .window()
+            .is_some_and(|it| it.contains(&block.first_slot))
+        {
+            self.in_window += used;
+        }
         match self.by_phase.iter_mut().find(|it| it.0 == block.kind) {
             Some(it) => it.1 += used,
             None => self.by_phase.push((block.kind, used)),

@@ -22,7 +22,7 @@ mod splits;
 
 pub use batteries::{Batteries, Battery, BatteryQuestion, USABLE_SHARE};
 pub use commits::Commits;
-pub use cost::{RelayEnergy, RunCost, SEASON_DAYS, StationCost};
+pub use cost::{RelayEnergy, RunCost, SEASON_DAYS, StationCost, WindowCost};
 pub use covering::covering_class;
 pub use exposure::ExposedPosts;
 pub use fence::{CrewWork, Errand, FenceSummary, Resilience};

@@ -11,7 +11,7 @@ use crate::commits::{RUN_STEPS, Trial, metered};
 use crate::prices::{choices, prices};
 use crate::{
     Batteries, Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks,
-    PlanQuestions, RadioOption, RelayEnergy, RunCost, Splits, covering_class, options,
+    PlanQuestions, RadioOption, RelayEnergy, RunCost, Splits, WindowCost, covering_class, options,
 };
 
 /// Everything that `plan` says.
@@ -29,6 +29,7 @@ pub struct PlanReport {
     /// Whether a run fits the period, and the radio is not known to fall short of the range.
     pub fits_radio: bool,
     pub run: RunCost,
+    pub reports: Option<WindowCost>,
     pub ground: Option<GroundSummary>,
     pub fence: Option<FenceSummary>,
     pub crew: CrewWork,
@@ -123,6 +124,7 @@ impl PlanReport {
             fits_radio: run.fits_period && run.reach.is_none_or(|it| it.is_enough),
             energy: run.each_relay.clone(),
             batteries: None,
+            reports: WindowCost::of(&run, scenario, metered.as_ref()),
             run,
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,

@@ -5,6 +5,7 @@ mod export;
 mod fence;
 mod names;
 mod order;
+mod record;
 mod result;
 mod season;
 mod status;

@@ -119,6 +119,18 @@ fn lines(
         };
         lines.push(("input", values.collect::<Vec<_>>().join(", ") + doubt));
     }
+    lines.extend(status.reports.map(|it| {
+        let heard = (it.last_heard_run).map_or("not answered yet".into(), |run| {
+            format!("last answered run {run}")
+        });
+        (
+            "reports",
+            format!(
+                "{} records of {} bytes wait, and base camp has {heard}",
+                it.waiting, it.waiting_bytes
+            ),
+        )
+    }));
     let progress = status.progress;
     if progress.entries > 0 {
         lines.push((

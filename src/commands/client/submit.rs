@@ -4,22 +4,22 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{
-    Ack, Client, Delivery, Error, Fate, Receipt, Run, StationId, Submission, Total, TotalFate,
-    TotalReport,
+    Ack, Client, Delivery, Error, Fate, Receipt, RecordFate, Run, StationId, Submission, Total,
+    TotalFate, TotalReport,
 };
 use serde::Serialize;
 
 use super::{
-    Limit, OFFER_S, connect_asking, connect_within, key_option, last_one_counts, parse_key, remark,
-    tell, verdict,
+    Limit, OFFER_S, connect_asking, connect_within, key_option, last_one_counts, parse_key, record,
+    remark, tell, verdict,
 };
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "With --wait, the exit code is 1 unless a committed run has counted the input."
+    after_help = "With --wait, the exit code is 1 unless a committed run has counted the input, or base camp has saved the record."
 )]
 #[command(mut_args = last_one_counts)]
-#[command(group = clap::ArgGroup::new("change").required(true).args(["total", "add", "set", "clear"]))]
+#[command(group = clap::ArgGroup::new("change").required(true).args(["total", "add", "set", "clear", "record"]))]
 pub struct Submit {
     /// The station's folder
     folder: PathBuf,
@@ -43,6 +43,9 @@ pub struct Submit {
     /// Put a reading back to not set
     #[arg(long, requires = "field")]
     clear: bool,
+    /// Send this file to base camp, in a fleet with reports. It is at most 64 KiB, and always safe to repeat
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["field", "receipt", "season"])]
+    record: Option<PathBuf>,
     /// The field to change [default: tally]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
@@ -78,6 +81,16 @@ impl Submit {
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
         if let Some(total) = self.total {
             return self.send_total(total, offering, limit);
+        }
+        if let Some(file) = &self.record {
+            let record = record::read(file, self.key)?;
+            let (client, _) = connect_within(&self.folder, offering)?;
+            let report = record::send(&client, &record, offering, self.wait.then_some(limit))?;
+            tell(match self.json {
+                true => serde_json::to_string(&report)?,
+                false => record::describe(&report).to_owned(),
+            });
+            return Ok(verdict(!self.wait || report.fate == RecordFate::Delivered));
         }
         let has_key = self.key.is_some();
         let submission = Submission {

@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
+use quiet_mesh_core::reports::REPORT_BYTES;
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
     Batteries, BatteryQuestion, Commits, ENOUGH_COUNTED, Instead, PlanQuestions, PlanReport,
@@ -58,6 +59,9 @@ pub struct PlanOptions {
     /// From one run's start to the next [default: the scenario's, or 600]
     #[arg(long, value_name = "SECONDS")]
     period: Option<u64>,
+    /// Add a window in which rovers report to base camp, each with so many bytes of records, or 0 for none
+    #[arg(long, value_name = "BYTES")]
+    reports: Option<usize>,
     /// Who transmits when [default: cells with a fence, else the scenario's]
     #[arg(long, value_parser = schedule_parser())]
     schedule: Option<ScheduleKind>,
@@ -152,6 +156,10 @@ impl PlanOptions {
             Ok(found) => found,
             Err(why) => return self.report_broken(why.downcast()?),
         };
+        ensure!(
+            scenario.class.reports == 0 || scenario.has_fence(),
+            "reports need a fence, and this plan has none: give it a ground, or say --reports 0"
+        );
         let own_span_db = own_span_db.filter(|_| radio == given.class.radio);
         warn_of(&scenario, &given, own_span_db);
         let mut report = metered("Playing runs and pricing choices", |bar| {
@@ -257,6 +265,13 @@ impl PlanOptions {
             let names = self.algorithms.chunk_by(goes_on);
             scenario.algorithms = names.map(|it| it.join(",")).collect();
         }
+        scenario.class.reports = self.reports.unwrap_or(scenario.class.reports);
+        let [least, most] = REPORT_BYTES;
+        ensure!(
+            self.reports
+                .is_none_or(|it| it == 0 || (least..=most).contains(&it)),
+            "--reports must be from {least} to {most}, or 0 for none"
+        );
         scenario.class.period_s = self.period.unwrap_or(scenario.class.period_s);
         Ok(())
     }

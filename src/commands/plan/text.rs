@@ -21,6 +21,7 @@ pub(super) fn of(report: &PlanReport) -> String {
         ("Crew", fence_text::crew_lines(&report.crew)),
         ("Class", class_lines(report)),
         ("Run", run_lines(report)),
+        ("Reports", report_lines(report)),
         ("Schedule", schedule_lines(report)),
         ("Radio", radio_text::lines(report)),
         ("Choice", vec![radio_text::advice(report)]),
@@ -146,6 +147,21 @@ fn run_lines(report: &PlanReport) -> Vec<String> {
     vec![format!(
         "A run {fit}. It is on the air for {air} on the {radio} radio."
     )]
+}
+
+fn report_lines(report: &PlanReport) -> Vec<String> {
+    let joules =
+        |it: Option<f64>| it.map_or("an unknown energy".into(), |it| format!("{} J", figure(it)));
+    Vec::from_iter(report.reports.iter().map(|it| {
+        format!(
+            "A window of {} follows each run. It gives a rover {} bytes, or {} kB a day, and takes {} of a rover and {} of a relay. The energy below includes that.",
+            duration(it.window_seconds),
+            it.bytes,
+            figure(it.bytes_a_day / 1e3),
+            joules(it.rover_joules),
+            joules(it.relay_joules),
+        )
+    }))
 }
 
 fn commit_lines(report: &PlanReport) -> Vec<String> {

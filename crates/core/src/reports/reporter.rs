@@ -155,6 +155,8 @@ pub struct Reporter {
     /// By tag: whether each has saved the batch, and the windows since its last answer.
     gateways: BTreeMap<u16, (bool, usize)>,
     acknowledgement: Option<Acknowledgement>,
+    /// Whether the last window had another gateway's answers.
+    has_peer: bool,
     /// Whether a gateway reads its windows.
     pub is_camp: bool,
     /// The latest run whose report a gateway has answered.
@@ -180,6 +182,7 @@ impl Reporter {
             sent: VecDeque::new(),
             gateways: BTreeMap::new(),
             acknowledgement: None,
+            has_peer: false,
             is_camp: false,
             last_heard: None,
         };
@@ -272,7 +275,9 @@ impl Reporter {
         self.seed = blake3::derive_key("quiet-mesh next report", &self.seed);
         let (sealed, secret) = report.seal(camp, seed)?;
         assert_eq!(sealed.len(), SEALING_LEN + HEAD_LEN + symbol_len);
-        let mut row = match &self.acknowledgement {
+        // Now and then another gateway must hear of this rover too.
+        let answers = self.acknowledgement.as_ref();
+        let mut row = match answers.filter(|_| !self.has_peer || !self.seed[0].is_multiple_of(4)) {
             Some(it) => [&[ANSWERS], &it.pack(fleet, self.tag)[..]].concat(),
             None => [&[REPORT], &sealed[..]].concat(),
         };
@@ -333,6 +338,7 @@ impl Reporter {
             (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
         }
         (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
+        self.has_peer = (heard.answers.iter()).any(|it| !it.starts_with(&self.tag.to_le_bytes()));
         self.gateways.values_mut().for_each(|it| it.1 += 1);
         self.gateways.retain(|_, it| it.1 <= patience);
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use quiet_mesh_client::{MAX_WAIT_S, NewOrder, Settlement, Submission, Total};
+use quiet_mesh_client::{
+    MAX_WAIT_S, NewCondition, NewOrder, NewRecord, Settlement, Submission, Total,
+};
+use quiet_mesh_core::reports::{Acknowledgement, Position};
 use quiet_mesh_core::{Input, OrderId, Receipt, Run};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -14,7 +17,7 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 21] = [
+pub(super) const ROUTES: [(&str, &str); 26] = [
     ("POST", "/v1/total"),
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
@@ -24,6 +27,11 @@ pub(super) const ROUTES: [(&str, &str); 21] = [
     ("POST", "/v1/orders"),
     ("GET", "/v1/orders/{id}"),
     ("DELETE", "/v1/orders/{id}"),
+    ("POST", "/v1/records"),
+    ("GET", "/v1/records"),
+    ("POST", "/v1/condition"),
+    ("GET", "/v1/reports"),
+    ("POST", "/v1/reports/acknowledgement"),
     ("GET", "/v1/events"),
     ("GET", "/v1/runs"),
     ("GET", "/v1/runs/{run}"),
@@ -49,6 +57,11 @@ pub(super) enum Call {
     Order(NewOrder),
     OrderFate(OrderId, Duration),
     Withdraw(OrderId),
+    Record(String, Vec<u8>, Duration),
+    RecordFate(RecordQuery),
+    Condition(Option<Position>, Option<u8>),
+    Windows(WindowQuery),
+    Acknowledge(Acknowledgement),
     Events(Option<Cursor>),
     Page(PageQuery),
     Run(WhichRun, Duration),
@@ -99,6 +112,23 @@ pub(super) struct PageQuery {
     pub from: Run,
 }
 
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RecordQuery {
+    pub key: String,
+    #[serde(default, deserialize_with = "seconds")]
+    pub wait: Duration,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct WindowQuery {
+    #[serde(default)]
+    pub from: Run,
+    #[serde(default, deserialize_with = "seconds")]
+    pub wait: Duration,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WaitQuery {
@@ -146,6 +176,17 @@ impl Call {
             "/v1/orders/{id}" => Ok(Call::OrderFate(order_id(last)?, wait()?)),
             "/v1/total" => Ok(Call::Total(body(request, r#"{"total": 125}"#)?, wait()?)),
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
+            "/v1/records" if request.method == "GET" => query(request).map(Call::RecordFate),
+            "/v1/records" => record(request, wait()?),
+            "/v1/condition" => plain(condition(request)?),
+            "/v1/reports" => query(request).map(Call::Windows),
+            "/v1/reports/acknowledgement" => {
+                let given: Acknowledgement = body(request, r#"{"run": 7, "answers": "1302"}"#)?;
+                let unsound = || bad_request("`answers` must be digits from 0 to 3");
+                plain(Call::Acknowledge(
+                    Some(given).filter(|it| it.is_sound()).ok_or_else(unsound)?,
+                ))
+            }
             "/v1/fate" => query(request).map(Call::Fate),
             "/v1/keys" => query(request).map(Call::Keys),
             "/v1/dropped" if request.method == "GET" => query(request).map(Call::Dropped),
@@ -195,6 +236,34 @@ fn order(request: &Request) -> Result<NewOrder, Failure> {
     let mut order: NewOrder = body(request, r#"{"text": "return to camp"}"#)?;
     order.key = key(request, order.key)?;
     Ok(order)
+}
+
+fn record(request: &Request, wait: Duration) -> Result<Call, Failure> {
+    let record: NewRecord = body(request, r#"{"key": "sample-17", "data": "aGVsbG8="}"#)?;
+    let key = key(request, record.key)?.ok_or_else(|| bad_request("a record needs a `key`"))?;
+    Ok(Call::Record(key, record.data, wait))
+}
+
+fn condition(request: &Request) -> Result<Call, Failure> {
+    let it: NewCondition = body(request, r#"{"lat": 36.1, "lon": -112.1, "battery": 80}"#)?;
+    let position = match [it.lat, it.lon, it.x_m, it.y_m] {
+        [None, None, None, None] if it.battery.is_some() => None,
+        [Some(lat), Some(lon), None, None] if lat.abs() <= 90.0 && lon.abs() <= 180.0 => {
+            Some(Position::Degrees { lat, lon })
+        }
+        [None, None, Some(x_m), Some(y_m)] if x_m.abs().max(y_m.abs()) <= 2e7 => {
+            Some(Position::Metres { x_m, y_m })
+        }
+        _ => {
+            return Err(bad_request(
+                "give a `battery`, or `lat` and `lon` within 90 and 180 degrees, or `x_m` and `y_m` within 20,000 km",
+            ));
+        }
+    };
+    match it.battery {
+        Some(101..) => Err(bad_request("`battery` must be from 0 to 100")),
+        battery => Ok(Call::Condition(position, battery)),
+    }
 }
 
 fn order_id(id: &str) -> Result<OrderId, Failure> {

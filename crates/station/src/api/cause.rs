@@ -17,6 +17,7 @@ pub(super) enum Cause {
     ShutOut,
     Unsettled,
     NoRoom,
+    NoReports,
     BadEpoch,
     TooLarge,
     KeyReused,
@@ -32,6 +33,7 @@ pub(super) enum Cause {
     StoreDamaged,
     NoTimeLock,
     Busy,
+    QueueFull,
     NotSaved,
     StoreUnreadable,
 }
@@ -52,12 +54,12 @@ impl Cause {
             BadRequest => 400,
             NotFound | NoRunYet => 404,
             WrongMethod => 405,
-            NotARover | ShutOut | Unsettled | NoRoom | BadEpoch | SeasonClosed => 409,
+            NotARover | ShutOut | Unsettled | NoRoom | NoReports | BadEpoch | SeasonClosed => 409,
             TooLarge => 413,
             KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong
             | TooLate | Superseded => 422,
             StoreDamaged => 500,
-            NoTimeLock | Busy | NotSaved | StoreUnreadable => 503,
+            NoTimeLock | Busy | QueueFull | NotSaved | StoreUnreadable => 503,
         }
     }
 

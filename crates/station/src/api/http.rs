@@ -11,6 +11,8 @@ use super::events::Cursor;
 
 pub(super) const MAX_HEAD: usize = 4096;
 pub(super) const MAX_BODY: usize = 8192;
+/// That of a record in base64, or of the answers to the largest fleet.
+const MAX_LONG_BODY: usize = 96 << 10;
 pub(super) const MAX_HEADERS: usize = 32;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -43,15 +45,17 @@ pub(super) async fn read<T>(
     request: hyper::Request<Incoming>,
     interpret: impl FnOnce(&Request) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
+    let is_long = ["/v1/records", "/v1/reports/acknowledgement"].contains(&request.uri().path());
+    let most = if is_long { MAX_LONG_BODY } else { MAX_BODY };
     let too_large = || {
-        let limit = format!("a request's body is at most {MAX_BODY} bytes");
+        let limit = format!("a request's body is at most {most} bytes");
         Cause::TooLarge.because(limit)
     };
     let (head, body) = request.into_parts();
-    if body.size_hint().lower() > MAX_BODY as u64 {
+    if body.size_hint().lower() > most as u64 {
         return Err(too_large());
     }
-    let body = match Limited::new(body, MAX_BODY).collect().await {
+    let body = match Limited::new(body, most).collect().await {
         Err(error) if error.is::<LengthLimitError>() => return Err(too_large()),
         body => body.map_err(bad_request)?.to_bytes(),
     };

@@ -12,7 +12,7 @@ use crate::Folder;
 use crate::daemon::{DiskTask, State};
 use crate::fleet::Identity;
 
-/// The station's status, less its battery and alarms.
+/// The station's status, less its battery, reports and alarms.
 pub(super) fn of(folder: &Folder, state: &State) -> Status {
     let (identity, node) = (&state.identity, state.node.status());
     let fleet = &identity.fleet;
@@ -65,6 +65,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         dropped: node.dropped,
         discarded_frames: state.node.discards(),
         battery: None,
+        reports: None,
         progress: RunProgress {
             entries: node.entries,
             voted: node.voted,

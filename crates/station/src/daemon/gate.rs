@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use jiff::Timestamp;
 use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Slot, SyncWords, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
@@ -40,6 +41,8 @@ pub(super) struct Gate {
     pub asked_at: Option<Instant>,
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
+    /// The radio's, and when it came.
+    pub last_fix: Option<(Fix, Timestamp)>,
 }
 
 impl Gate {
@@ -58,6 +61,7 @@ impl Gate {
             asked_at: None,
             bad_reading: None,
             bad_fix: None,
+            last_fix: None,
         }
     }
 
@@ -142,6 +146,7 @@ impl Gate {
         fix: Option<Fix>,
         carrier: Option<Plan>,
     ) -> Option<Plan> {
+        self.last_fix = fix.map(|it| (it, Timestamp::now())).or(self.last_fix);
         let current = self.draws.identity.clone();
         let layout =
             (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;

@@ -168,6 +168,11 @@ impl Shared {
         self.gate().clock.now()?.run()
     }
 
+    /// The radio's, and when it came.
+    pub fn last_fix(&self) -> Option<(quiet_mesh_core::Fix, jiff::Timestamp)> {
+        self.gate().last_fix
+    }
+
     pub(super) fn questions(&self) -> MutexGuard<'_, Vec<Question>> {
         self.questions.lock().expect(NO_PANIC)
     }

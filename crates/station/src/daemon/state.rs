@@ -546,7 +546,8 @@ impl State {
         while let Some(event) = self.node.poll_event() {
             has_algorithm_failed |= matches!(event, Event::AlgorithmFailed(_));
             match event {
-                Event::KeysAdvanced => {}
+                // A run begins, which needs a fresh report.
+                Event::KeysAdvanced if self.identity.fleet.class().reports == 0 => {}
                 event => self.tell(Notification::Event(event)),
             }
         }

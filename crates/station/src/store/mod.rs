@@ -8,10 +8,12 @@ mod fault;
 mod frame;
 mod notes;
 mod open;
+mod queue;
 mod segment;
 mod store_file;
 mod volume;
 
+pub(crate) use self::queue::Queue;
 use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::PathBuf;

@@ -3,10 +3,12 @@
 mod clock;
 mod inputs;
 mod orders;
+mod reports;
 mod runs;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,6 +51,7 @@ pub(super) struct Handlers {
     server_alarms: RefCell<Vec<String>>,
     journal: RefCell<Journal>,
     batteries: RefCell<Batteries>,
+    reports: OnceCell<Rc<reports::Reports>>,
     /// The latest run to have started, and when that was first seen.
     run_seen: Cell<Option<(Run, Instant)>>,
     /// When an input last had a virtual clock asked for the time.
@@ -73,6 +76,7 @@ impl Handlers {
             run_seen: Cell::default(),
             time_asked: Cell::default(),
             batteries: RefCell::default(),
+            reports: OnceCell::new(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
             waiting: Lobby::new(room.waiting),
@@ -102,6 +106,11 @@ impl Handlers {
             Call::Order(order) => self.order(order).await,
             Call::OrderFate(id, wait) => self.order_fate(id, wait).await,
             Call::Withdraw(id) => self.withdraw(id).await,
+            Call::Record(key, data, wait) => self.record(key, data, wait).await,
+            Call::RecordFate(query) => self.record_fate(query.key, false, query.wait).await,
+            Call::Condition(position, battery) => self.set_condition(position, battery),
+            Call::Windows(query) => self.windows(query.from, query.wait).await,
+            Call::Acknowledge(acknowledgement) => self.acknowledge(acknowledgement),
             Call::Events(from) => {
                 let now = || Cursor::now(&Records::of(&self.shared));
                 Ok(Response::events(from.unwrap_or_else(now)))
@@ -265,6 +274,7 @@ impl Handlers {
     /// Passes what the other threads report to the clients and the log, until the station stops.
     pub async fn follow_notifications(&self) {
         self.batteries.borrow_mut().measure(self.folder.path());
+        self.offer_report();
         self.publish();
         while let Some(notifications) = self.shared.next_notifications().await {
             let mut has_changed = false;
@@ -298,6 +308,11 @@ impl Handlers {
                 self.reply(ticket, Ok(Response::json(&self.status())));
                 true
             }
+            Notification::Event(Event::Window(heard)) => self.hear_window(*heard).is_some(),
+            Notification::Event(Event::KeysAdvanced) => {
+                self.offer_report();
+                false
+            }
             Notification::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
                 let refuse = |reason| Cause::BadEpoch.because(reason);
@@ -310,6 +325,7 @@ impl Handlers {
             }
             Notification::Deadline => {
                 self.batteries.borrow_mut().measure(self.folder.path());
+                self.offer_report();
                 true
             }
             Notification::Event(_) | Notification::Changed => true,
@@ -337,7 +353,7 @@ impl Handlers {
     fn status(&self) -> Status {
         let mut status = status::of(&self.folder, &self.shared.lock());
         status.disk_failing |= self.shared.store.condemned().is_some();
-        status.alarms = alarms::of(&self.shared);
+        (status.reports, status.alarms) = (self.reporting(), alarms::of(&self.shared));
         {
             let (mut batteries, mut state) = (self.batteries.borrow_mut(), self.shared.lock());
             batteries.exchange(&mut state);

@@ -1,0 +1,274 @@
+//! A rover's records and condition, and the windows that its gateway reads. All work that depends on them is done
+//! on this thread, so none can make a plan late.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use quiet_mesh_client::{RecordReport, Reporting, Window, Windows};
+use quiet_mesh_core::reports::{
+    Acknowledgement, Alarms, Condition, Heard, Position, RecordFate, RecordRefusal, Reporter,
+};
+use quiet_mesh_core::{Fix, Run, StationId};
+use serde_json::json;
+use tokio::sync::Mutex;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::timeout;
+
+use super::{Answer, Handlers, SAVE_PATIENCE};
+use crate::Folder;
+use crate::api::cause::{Cause, Failure};
+use crate::api::http::Response;
+use crate::fleet::random_secret;
+use crate::store::Queue;
+
+/// The windows that wait for a gateway, and those in one answer.
+const KEPT_WINDOWS: usize = 16;
+const WINDOWS_A_PAGE: usize = 4;
+
+/// For so long, what a client has said goes before the radio's fix and the battery's file.
+const TOLD_S: u32 = 3_600;
+
+pub(super) struct Reports {
+    reporter: RefCell<Reporter>,
+    queue: Queue,
+    /// Held from a record's admission until it is added.
+    saving: Arc<Mutex<()>>,
+    windows: RefCell<VecDeque<Window>>,
+    position: Cell<Option<(Position, Timestamp)>>,
+    battery: Cell<Option<(u8, Timestamp)>>,
+}
+
+impl Reports {
+    fn open(folder: &Folder, station: StationId) -> anyhow::Result<Reports> {
+        let queue = Queue::of(folder);
+        let (saved, progress) = queue.load();
+        Ok(Reports {
+            reporter: Reporter::new(station, *random_secret()?, saved, progress).into(),
+            queue,
+            saving: Arc::default(),
+            windows: RefCell::default(),
+            position: Cell::default(),
+            battery: Cell::default(),
+        })
+    }
+}
+
+impl Handlers {
+    /// They, and base camp's public key. A fleet that has never had them reads no queue.
+    fn reports(&self) -> Result<(&Rc<Reports>, [u8; 32]), Failure> {
+        let identity = self.shared.lock().identity.clone();
+        let camp = identity.card.roster.camp.ok_or_else(|| {
+            Cause::NoReports.because("this fleet has no reports: plan it with `--reports BYTES`")
+        })?;
+        if !identity.fleet.is_rover(identity.id()) {
+            return Err(Cause::NotARover.because("only a rover sends or reads reports"));
+        }
+        if self.reports.get().is_none() {
+            let opened = Reports::open(&self.folder, identity.id());
+            _ = self
+                .reports
+                .set(opened.map_err(|it| Cause::Busy.because(it))?.into());
+        }
+        Ok((self.reports.get().expect("they are open"), camp))
+    }
+
+    pub(super) fn reporting(&self) -> Option<Reporting> {
+        let reporter = self.reports().ok()?.0.reporter.borrow();
+        let (waiting, waiting_bytes) = reporter.waiting();
+        Some(Reporting {
+            bytes: self.shared.lock().identity.fleet.class().reports,
+            waiting,
+            waiting_bytes,
+            last_heard_run: reporter.last_heard,
+        })
+    }
+
+    /// Gives the node a fresh report for its next window.
+    pub(super) fn offer_report(&self) -> Option<()> {
+        let (reports, camp) = self.reports().ok()?;
+        let (condition, fleet) = (
+            self.condition(reports),
+            self.shared.lock().identity.fleet.clone(),
+        );
+        let offer = (reports.reporter.borrow_mut()).offer(&fleet, &camp, condition)?;
+        self.shared.lock().node.offer_report(offer);
+        Some(())
+    }
+
+    fn condition(&self, reports: &Reports) -> Condition {
+        let fix = self.shared.last_fix().map(|(fix, at)| match fix {
+            Fix::Degrees { lat, lon } => (Position::Degrees { lat, lon }, at),
+            Fix::Metres(it) => (
+                Position::Metres {
+                    x_m: it.x_m,
+                    y_m: it.y_m,
+                },
+                at,
+            ),
+        });
+        let rank = |(it, at), lead: u32| (i64::from(age_s(at)) - i64::from(lead), it, at);
+        let positions = [
+            reports.position.get().map(|it| rank(it, TOLD_S)),
+            fix.map(|it| rank(it, 0)),
+        ];
+        let position = positions.into_iter().flatten().min_by_key(|it| it.0);
+        let (told, gauge) = (reports.battery.get(), self.batteries.borrow().own);
+        let told = told.filter(|it| gauge.is_none() || age_s(it.1) < TOLD_S);
+        let (has_clock_alarm, state) = (self.clock_alarm().is_some(), self.shared.lock());
+        let node = state.node.status();
+        Condition {
+            position: position.map(|it| it.1),
+            position_age_s: position.map_or(0, |it| age_s(it.2)),
+            battery: told.map(|it| it.0).or(gauge),
+            alarms: Alarms::of([
+                state.radio_trouble.is_some(),
+                has_clock_alarm,
+                state.faults.any()
+                    || self.shared.store.condemned().is_some()
+                    || state.saves.are_late(state.save_time(), state.last_run),
+                node.dropped > 0,
+                node.recovering && state.has_lost_store,
+                state.announcement_error.is_some() || state.shut_out.is_some(),
+            ]),
+            waiting: 0,
+        }
+    }
+
+    pub(super) fn hear_window(&self, heard: Heard) -> Option<()> {
+        let (reports, fleet) = (
+            self.reports().ok()?.0,
+            self.shared.lock().identity.fleet.clone(),
+        );
+        let mut reporter = reports.reporter.borrow_mut();
+        let (before, forgotten) = (reporter.progress(), reporter.hear(&fleet, &heard));
+        if reporter.progress() != before {
+            drop(reports.queue.note(reporter.progress(), &forgotten));
+        }
+        let (run, mut windows) = (heard.run, reports.windows.borrow_mut());
+        windows.retain(|it| it.run < run);
+        if !heard.reports.is_empty() {
+            (windows.len() == KEPT_WINDOWS).then(|| windows.pop_front());
+            let reports = heard.reports;
+            windows.push_back(Window { run, reports });
+        }
+        drop(reporter);
+        self.offer_report()
+    }
+
+    pub(super) async fn record(&self, key: String, data: Vec<u8>, wait: Duration) -> Answer {
+        let saved = timeout(SAVE_PATIENCE, self.save_record(key.clone(), data)).await;
+        let is_repeat = saved.map_err(|_| not_saved("it is slow"))??;
+        self.record_fate(key, is_repeat, wait).await
+    }
+
+    /// Returns whether the rover had it already.
+    async fn save_record(&self, key: String, data: Vec<u8>) -> Result<bool, Failure> {
+        let reports = self.reports()?.0.clone();
+        let turn = reports.saving.clone().lock_owned().await;
+        let run = self.shared.lock().node.keys().run();
+        let Some(queued) = reports.reporter.borrow().admit(key, data, run)? else {
+            return Ok(true);
+        };
+        if let Some(it) = self.shared.lock().shut_out_of_next_run() {
+            return Err(Cause::ShutOut.because(it));
+        }
+        // It goes on without its client, so that the reporter has all that the disk has.
+        let saving = spawn_local(async move {
+            let (_turn, queue) = (turn, reports.queue.clone());
+            let queued = spawn_blocking(move || queue.save(&queued).map(|()| queued));
+            let queued = queued.await??;
+            reports.reporter.borrow_mut().add(queued);
+            std::io::Result::Ok(false)
+        });
+        saving.await.map_err(not_saved)?.map_err(not_saved)
+    }
+
+    pub(super) async fn record_fate(&self, key: String, repeat: bool, wait: Duration) -> Answer {
+        let look = || {
+            // What was delivered stays so, though a change has ended the reports.
+            let known = self
+                .reports()
+                .map(|it| it.0)
+                .or_else(|it| self.reports.get().ok_or(it));
+            let (fate, bytes) = known?.reporter.borrow().fate(&key);
+            if fate == RecordFate::Waiting {
+                self.reports()?;
+                if let Some(it) = self.shared.lock().shut_out_for_good() {
+                    let advice =
+                        "The record is not known to have arrived: hand it to another rover";
+                    return Err(Cause::ShutOut.because(format!("{it}. {advice}")));
+                }
+            }
+            Ok((fate, bytes))
+        };
+        let (fate, bytes) = self
+            .watch(wait, look, |it| it.0 != RecordFate::Waiting)
+            .await?;
+        Ok(Response::json(&RecordReport {
+            key,
+            bytes,
+            fate,
+            repeat,
+        }))
+    }
+
+    pub(super) fn set_condition(&self, position: Option<Position>, battery: Option<u8>) -> Answer {
+        let (reports, now) = (self.reports()?.0, Timestamp::now());
+        reports
+            .position
+            .update(|last| position.map(|it| (it, now)).or(last));
+        reports
+            .battery
+            .update(|last| battery.map(|it| (it, now)).or(last));
+        Ok(Response::json(&json!({})))
+    }
+
+    pub(super) async fn windows(&self, from: Run, wait: Duration) -> Answer {
+        if !std::mem::replace(&mut self.reports()?.0.reporter.borrow_mut().is_camp, true) {
+            self.offer_report();
+        }
+        let look = || {
+            let (reports, camp) = self.reports()?;
+            let windows = reports.windows.borrow();
+            let windows = windows
+                .iter()
+                .filter(|it| it.run >= from)
+                .take(WINDOWS_A_PAGE);
+            let windows = windows.cloned().collect();
+            Ok(Windows { camp, windows })
+        };
+        let found = self.watch(wait, look, |it| !it.windows.is_empty()).await?;
+        Ok(Response::json(&found))
+    }
+
+    pub(super) fn acknowledge(&self, acknowledgement: Acknowledgement) -> Answer {
+        (self.reports()?.0.reporter.borrow_mut()).acknowledge(acknowledgement);
+        self.offer_report();
+        Ok(Response::json(&json!({})))
+    }
+}
+
+fn age_s(since: Timestamp) -> u32 {
+    Timestamp::now().duration_since(since).as_secs_f64() as u32
+}
+
+fn not_saved(why: impl std::fmt::Display) -> Failure {
+    Cause::NotSaved.because(format!(
+        "the disk has not saved the record ({why}): send it again"
+    ))
+}
+
+impl From<RecordRefusal> for Failure {
+    fn from(refusal: RecordRefusal) -> Self {
+        let cause = match refusal {
+            RecordRefusal::TooLong => Cause::TooLong,
+            RecordRefusal::Full(_) => Cause::QueueFull,
+            RecordRefusal::KeyReused => Cause::KeyReused,
+        };
+        cause.because(refusal)
+    }
+}
