@@ -82,7 +82,7 @@ impl Papers {
         store.commit([((PAPERS, charter.epoch.into()), &bytes[..])].into())?;
         Ok(Held {
             link: Epoch {
-                rovers: Vec::new(),
+                rovers: Default::default(),
                 ..charter.link()
             },
             serial: serial_of(charter.epoch, charter.issued_ms),

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::Memberships;
 use crate::{Role, Run, StationId};
 
 /// Fewer fixed stations are only what is left of an earlier fence.
@@ -23,8 +24,8 @@ pub struct Epoch {
     /// commit alone, or have been given the vote by the operator, which begins an era.
     /// In the epoch that takes a fence away, it is that epoch's own rovers, marked as fixed.
     pub floor: Electorate,
-    /// By id. A relay and a retired id have none.
-    pub rovers: Vec<Option<Membership>>,
+    /// The epochs in which each rover has been one.
+    pub rovers: Memberships,
     /// The fence's stations in ascending order, each with the epochs in which it has been a voter. With none,
     /// the rovers vote.
     #[serde(skip)]
@@ -70,16 +71,12 @@ pub struct Membership {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-#[repr(C, packed(4))]
 pub struct Gap {
     start: u32,
     /// Its high half has a bit for each of those 32, from the latest. With none set, this is stored as the
     /// plain range that releases up to 0.10.0 had.
     end: u64,
 }
-
-// A microcontroller holds one for every station, and two while it changes epoch.
-const _: () = assert!(size_of::<Option<Membership>>() <= 20);
 
 impl Gap {
     /// Whether the machine was never shut out.
@@ -157,7 +154,7 @@ impl Epoch {
     /// An epoch from run 0 whose rovers have always had the vote.
     pub fn first(number: u32, roles: &[Role], period_ns: u64) -> Self {
         let membership = |&role: &Role| (role == Role::Rover).then(Membership::default);
-        let rovers = Vec::from_iter(roles.iter().map(membership));
+        let rovers = Memberships::from_iter(roles.iter().map(membership));
         Epoch {
             number,
             start: Start {
@@ -236,7 +233,7 @@ impl Epoch {
             true => {
                 (self.fixed.binary_search_by_key(&id, |it| it.0).ok()).map(|at| &self.fixed[at].1)
             }
-            false => self.rovers.get(usize::from(id)).and_then(Option::as_ref),
+            false => self.rovers.get(id.into()),
         };
         membership.is_some_and(|it| it.includes(voters.epoch))
     }
@@ -244,8 +241,8 @@ impl Epoch {
     /// The ids of its rovers.
     pub fn ids(&self) -> impl Iterator<Item = StationId> + Clone {
         (0..)
-            .zip(&self.rovers)
-            .filter_map(|(id, it)| it.as_ref().and(Some(id)))
+            .zip(self.rovers.iter())
+            .filter_map(|(id, it)| it.and(Some(id)))
     }
 
     /// By how many these distinct stations of this epoch exceed a quorum of `voters`.

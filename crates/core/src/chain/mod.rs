@@ -8,9 +8,11 @@
 mod command;
 mod epoch;
 mod header;
+mod memberships;
 mod operator;
 mod stored;
 
 pub use epoch::{Electorate, Epoch, Gap, Membership, Start, quorum_of};
 pub use header::{Disk, Entrant, Entrants, Header, Named, Version, may_enter};
+pub use memberships::Memberships;
 pub use operator::{Allowance, TooFewLeft};

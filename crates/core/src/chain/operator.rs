@@ -49,7 +49,7 @@ impl Epoch {
             it.is_fixed && !self.floor.is_fixed && reached >= floor.epoch && !self.fixed.is_empty()
         });
         for &voters in [self.floor].iter().chain(&earlier).chain(&first_fixed) {
-            if let margin @ ..0 = self.margin(voters, 0..self.rovers.len() as StationId) {
+            if let margin @ ..0 = self.margin(voters, 0..self.rovers.ids() as StationId) {
                 let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
                 return Err(TooFewLeft { epoch, lacking });
             }

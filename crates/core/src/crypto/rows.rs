@@ -69,12 +69,12 @@ impl TableHistory {
         let added = ranges(
             child
                 .ids()
-                .filter(|&id| usize::from(id) >= parent.rovers.len()),
+                .filter(|&id| usize::from(id) >= parent.rovers.ids()),
         );
         self.groups.extend((!added.is_empty()).then_some(added));
         layouts.retain(|it| it.0 == parent.number);
         self.layouts = [last.layouts.clone(), layouts].concat();
-        let mut rovers = parent.rovers.iter().zip(&child.rovers);
+        let mut rovers = parent.rovers.iter().zip(child.rovers.iter());
         let is_kept = old == new && rovers.all(|(was, is)| was.is_none() || was == is);
         match last.start.map(|it| it.1) {
             Some(before) if is_kept => salt = before,

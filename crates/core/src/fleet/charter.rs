@@ -44,14 +44,12 @@ impl Charter {
         let period_ns = self.class.period_ns();
         let membership =
             |(role, it): &(Role, Membership)| (*role == Role::Rover).then(|| it.clone());
-        let mut rovers = Vec::with_capacity(self.ids().count());
-        rovers.extend(self.ids().map(membership));
         Epoch {
             number: self.epoch,
             start: Start::new(self.first_run, self.shift_ns - self.offset_ns, period_ns),
             season: self.season,
             floor: self.floor,
-            rovers,
+            rovers: self.ids().map(membership).collect(),
             fixed: self.fixed.clone(),
         }
     }

@@ -50,8 +50,8 @@ pub struct Fleet {
     rest: u8,
     fence: Option<Arc<Layout>>,
     timetable: Option<Arc<Timetable>>,
-    /// Each station's place in the fence, by id.
-    indices: Vec<Option<Index>>,
+    /// Each station's place in the fence, by id from the lowest that has one.
+    indices: (usize, Arc<[Option<Index>]>),
     powers: Powers,
     fingerprint: [u8; 32],
     binding: [u8; 32],
@@ -137,7 +137,7 @@ impl Fleet {
     fn build(
         class: Class,
         epoch: u32,
-        roles: Vec<Role>,
+        mut roles: Vec<Role>,
         algorithm: Arc<dyn Algorithm>,
         fence: Option<Arc<Layout>>,
     ) -> Result<Arc<Self>, FleetError> {
@@ -169,6 +169,7 @@ impl Fleet {
         if let Some(fence) = &fence {
             link = link.fenced(fence.fence().stations.iter().map(|it| it.id));
         }
+        roles.shrink_to_fit();
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
             link: link.into(),
@@ -216,7 +217,8 @@ impl Fleet {
 
     /// The place of station `id` in the fence, if it is a relay or a parked rover.
     pub fn index_of(&self, id: StationId) -> Option<Index> {
-        *self.indices.get(usize::from(id))?
+        let (first, indices) = &self.indices;
+        *indices.get(usize::from(id).checked_sub(*first)?)?
     }
 
     pub(crate) fn powers(&self) -> &Powers {
@@ -302,7 +304,7 @@ impl Fleet {
     }
 }
 
-fn indices(layout: &Layout, roles: &[Role]) -> Result<Vec<Option<Index>>, FleetError> {
+fn indices(layout: &Layout, roles: &[Role]) -> Result<(usize, Arc<[Option<Index>]>), FleetError> {
     let mut indices = vec![None; roles.len()];
     for (index, station) in (0..).zip(&layout.fence().stations) {
         match roles.get(usize::from(station.id)) {
@@ -312,7 +314,10 @@ fn indices(layout: &Layout, roles: &[Role]) -> Result<Vec<Option<Index>>, FleetE
     }
     match (roles.iter().zip(&indices)).position(|it| it == (&Role::Relay, &None)) {
         Some(id) => Err(FleetError::NotARelay(id as StationId)),
-        None => Ok(indices),
+        None => {
+            let first = indices.iter().take_while(|it| it.is_none()).count();
+            Ok((first, indices[first..].into()))
+        }
     }
 }
 

@@ -37,12 +37,7 @@ impl Fleet {
 
     /// The epoch in which the hardware of rover `id` first joined.
     pub fn joined(&self, id: StationId) -> u32 {
-        let membership = self
-            .link
-            .rovers
-            .get(usize::from(id))
-            .and_then(Option::as_ref);
-        membership.map_or(0, |it| it.since)
+        (self.link.rovers.get(id.into())).map_or(0, |it| it.since)
     }
 
     /// One of a store's `fields` whose inputs this fleet would lose, and must not.

@@ -106,7 +106,7 @@ impl Phases {
 impl From<Vec<Phase>> for Phases {
     fn from(phases: Vec<Phase>) -> Phases {
         let (mut first_slot, mut start_ns, mut counts) = (0, 0, BTreeMap::new());
-        let mut blocks = Vec::new();
+        let mut blocks = Vec::with_capacity(phases.len());
         for (index, phase) in (0..).zip(phases) {
             let count = counts.entry(phase.kind).or_default();
             let block = Block {

@@ -340,11 +340,7 @@ impl Replica {
     /// goes under the id of one that joined when it says, or else as late as any.
     fn under_like_ids(&self, run: Run, rows: &[(StationId, &[u8])]) -> Vec<(StationId, Entry)> {
         let (link, mut entries) = (self.fleet.link(), self.entries(run, rows));
-        let has_gap = |id| {
-            link.rovers[usize::from(id)]
-                .as_ref()
-                .is_some_and(|it| !it.gap.is_empty())
-        };
+        let has_gap = |id| (link.rovers.get(usize::from(id))).is_some_and(|it| !it.gap.is_empty());
         let mut free = BTreeSet::from_iter(
             link.ids()
                 .map(|id| (has_gap(id), self.fleet.joined(id), id)),

@@ -306,7 +306,9 @@ impl RowCipher {
         now: Run,
     ) -> Option<(Receipts, Owed)> {
         let (fleet, run, sealing) = (&*self.fleet, step.page.run, self.sealing(step.page.epoch));
-        let mut standings = Standing::unpack(run, &step.standings)?;
+        let entrants = Standing::unpack(run, &step.standings)?;
+        // Only orders need the list, and a microcontroller has little room.
+        let (has_orders, mut standings) = (bid_field(fleet).is_some(), Vec::new());
         let mut owed = Owed {
             run,
             season: step.season,
@@ -314,11 +316,11 @@ impl RowCipher {
             ..Owed::default()
         };
         let term = term_field(fleet.fields(), fleet.needs());
-        for (station, standing) in &mut standings {
-            let (alias, id) = (*station, self.id_of(*station));
+        for (alias, standing) in entrants {
+            let id = self.id_of(alias);
             let mut row = snapshot.ids().contains(&id).then(|| snapshot.row(id))?;
             let displaced = step.displaced.iter().find(|it| it.0 == alias);
-            *station = id;
+            standings.extend(has_orders.then_some((id, standing)));
             let mut values = match displaced {
                 Some(it) => sealing.open_values(tweak(alias, Some(run), false), words(&it.1)),
                 None if row.name.run == Some(run) => row.values,
@@ -347,7 +349,7 @@ impl RowCipher {
         let receipts = Receipts {
             follows: step.follows,
             after: step.after,
-            standings: bid_field(fleet).map(|_| standings).unwrap_or_default(),
+            standings,
             is_brief: step.is_brief,
         };
         Some((receipts, owed))
@@ -381,8 +383,10 @@ impl RowCipher {
 
     /// `read` must depend on nothing but the fleet, the key and `bytes`.
     fn shared<T: Clone + Send + Sync + 'static>(&self, bytes: &[u8], read: impl Fn() -> T) -> T {
-        self.fleet
-            .shared(&[&self.own.key.id(), bytes].concat(), read)
+        match self.fleet.commons {
+            Some(_) => (self.fleet).shared(&[&self.own.key.id(), bytes].concat(), read),
+            None => read(),
+        }
     }
 }
 

@@ -123,17 +123,17 @@ impl Standing {
         })
     }
 
-    pub fn unpack(run: Run, bytes: &[u8]) -> Option<Vec<(StationId, Standing)>> {
+    pub fn unpack(run: Run, bytes: &[u8]) -> Option<impl Iterator<Item = (StationId, Standing)>> {
         let bits = &mut BitReader::new(bytes);
         let len = bits.take(StationId::BITS).ok()? as usize;
-        let standing = |(alias, number): (StationId, u32)| {
+        let standing = move |(alias, number): (StationId, u32)| {
             let number = Run::from(number.checked_sub(1)?);
             let committed = run.checked_sub(number >> 1).filter(|&it| it < run);
             let (commits, is_owner) = (super::count(committed) as u32, number & 1 == 1);
             Some((alias, Standing { commits, is_owner }))
         };
         let numbers = (0..).zip(column::read_ranked(bits, len).ok()?);
-        Some(numbers.filter_map(standing).collect())
+        Some(numbers.filter_map(standing))
     }
 }
 

@@ -180,13 +180,13 @@ impl Snapshot {
     ) -> Option<Decision> {
         let fields = fleet.fields();
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
-        let (mut members, mut excluded) = (Vec::new(), Vec::new());
+        let (mut members, mut excluded) = (Vec::with_capacity(fleet.rovers()), Vec::new());
         let mut inputs = Vec::with_capacity(fleet.rovers() * fields.len());
         for id in rovers(fleet).chain(self.rows.strays(fleet)) {
             let row = self.row(id);
             context.rovers += 1;
             if row.name.run == run {
-                members.push(id);
+                members.push(Member { station: id, input: &[] });
                 inputs.extend(shown(fields, row.values));
                 continue;
             }
@@ -195,8 +195,7 @@ impl Snapshot {
                 context.absent_sum += u64::from(row.values[tally]);
             }
         }
-        let members = members.into_iter().zip(inputs.chunks(fields.len()));
-        let members = Vec::from_iter(members.map(|(station, input)| Member { station, input }));
+        (members.iter_mut().zip(inputs.chunks(fields.len()))).for_each(|(it, own)| it.input = own);
         context.states = self.states.clone();
         let result = contain(|| fleet.algorithm().evaluate_in(&members, context))?;
         Some(Decision { excluded, result }).filter(|it| !context.has_failed && it.is_storable())

@@ -177,6 +177,7 @@ impl Round {
             batteries::percents(fence, run / self.fleet.rest(), &preface.levels);
         if let Player::Rover(rover) = &mut self.player {
             rover.awaits_delivery = preface.has_deliveries;
+            rover.forget_text();
         }
         self.preface = Some(preface);
         Some(())

@@ -343,6 +343,11 @@ impl Rover {
         self.spread.text()
     }
 
+    /// Call it once its text has been read.
+    pub fn forget_text(&mut self) {
+        self.spread.forget_bytes();
+    }
+
     /// Whether a quorum has voted for the proposal that it holds.
     pub fn is_decided(&self) -> bool {
         self.is_decided && self.spread.proposal().is_some()

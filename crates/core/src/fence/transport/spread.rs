@@ -108,6 +108,13 @@ impl Spread {
         (self.draft.as_ref()).map(|(id, blob)| (id.digest, blob.rank()))
     }
 
+    /// For a rover that has read its text. It keeps only the kind, since a microcontroller needs the room.
+    pub fn forget_bytes(&mut self) {
+        if let Some(Text::Proposal(bytes) | Text::Report(bytes)) = &mut self.text {
+            *bytes = Vec::new();
+        }
+    }
+
     pub fn proposal(&self) -> Option<&[u8]> {
         match &self.text {
             Some(Text::Proposal(bytes)) => Some(bytes),
