@@ -11,8 +11,9 @@
 //   hum GAP                  Stray edges reach the pulse's pin so far apart, or none if that is 0.
 //   reader gone|back         The host stops or starts taking bytes.
 //   halt                     The processor is stuck until a restart.
-//   wear                     Tell each page's erasures.
+//   wear                     Tell each page's erasures, whether the debug port is locked, and the µs that the fast crystal and the line were off.
 using System;
+using System.Collections.Generic;
 using System.IO;
 using System.Linq;
 using System.Text;
@@ -87,16 +88,28 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         }
     }
 
+    // The word that locks the debug port. It outlasts a restart.
+    public class Uicr : IDoubleWordPeripheral, IKnownSize
+    {
+        const long Protection = 0x208;
+        public uint Word = uint.MaxValue;
+
+        public long Size => 0x1000;
+        public void Reset() { }
+        public uint ReadDoubleWord(long at) => Word;
+        public void WriteDoubleWord(long at, uint value) => Word &= at == Protection ? value : Word;
+    }
+
     // On the bus it is the flash's controller.
     public class Board : IDoubleWordPeripheral, IKnownSize
     {
         // The processor halts for these, in µs.
         const ulong WordTime = 41, ErasureTime = 85000;
-        const long Second = 1000000, SwitchedOnAt = -100 * Second;
+        const long Second = 1000000, SwitchedOnAt = -100 * Second, Never = long.MaxValue / 2;
         const long Ready = 0x400, Config = 0x504, ErasePage = 0x508;
         const uint Writing = 1, Erasing = 2;
         const uint TimerBase = 0x4001A000, PinEvent = 0x40006100;
-        const long ByteSent = 0x11C, TimerStart = 0, TimerClear = 0xC, TimerLap = 1L << 32;
+        const long ByteSent = 0x11C, Start = 0, Stop = 4, TimerClear = 0xC, TimerLap = 1L << 32;
         const long RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
 
         readonly IMachine machine;
@@ -108,16 +121,21 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly Timers.NRF52840_Timer timer;
         readonly Ppi ppi;
         readonly Watchdog watchdog;
+        readonly Miscellaneous.NRF_CLOCK clock;
+        readonly Uicr uicr;
+        readonly Queue<string> heldLines = new Queue<string>();
         readonly Random rng = new Random(1);
         readonly StringBuilder said = new StringBuilder();
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
-        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = long.MaxValue / 2;
-        bool isDead, isStuck, isReaderGone, hasFix = true;
+        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = Never, crystalOff, lineOff;
+        bool isDead, isStuck, isReaderGone, isCrystalOff, isLineOff, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
-            UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi, Watchdog watchdog)
+            UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi, Watchdog watchdog,
+            Miscellaneous.NRF_CLOCK clock, Uicr uicr)
         {
+            (this.clock, this.uicr) = (clock, uicr);
             (this.machine, this.flash, this.cpu, this.radio) = (machine, flash, cpu, radio);
             (this.uart, this.gpio, this.timer, this.ppi, this.watchdog) = (uart, gpio, timer, ppi, watchdog);
             timer.EventTriggered += it => ppi.Raise(TimerBase + it);
@@ -126,6 +144,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             {
                 var us = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds;
                 var kind = radio.ReadDoubleWord(TxAddress) == 0 ? "sent" : "covered";
+                if (isCrystalOff) Say("fault the radio needs the fast crystal");
                 if (!isDead) Say($"{kind} {us} {Convert.ToHexString(packet)}");
             };
             uart.CharReceived += it =>
@@ -196,7 +215,10 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
 
         void Type(string line)
         {
-            foreach (var it in line + "\n") uart.WriteChar((byte)it);
+            // Flow control holds them while the line is off.
+            heldLines.Enqueue(line);
+            while (!isLineOff && heldLines.Count > 0)
+                foreach (var it in heldLines.Dequeue() + "\n") uart.WriteChar((byte)it);
         }
 
         void RunUntil(long end)
@@ -209,6 +231,8 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 step = Math.Min(Math.Min(step, toHum), wrapsAt - now);
                 EmulationManager.Instance.CurrentEmulation.RunFor(TimeInterval.FromMicroseconds((ulong)step));
                 now += step;
+                crystalOff += isCrystalOff ? step : 0;
+                lineOff += isLineOff ? step : 0;
                 // Renode's timer has 64 bits, so it would never come round to an alarm.
                 if (now == wrapsAt)
                 {
@@ -232,9 +256,12 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(timer, (value, at) =>
             {
                 if (cpu.OnPossessedThread) cpu.SyncTime();
-                if (at == TimerStart) wrapsAt = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds + TimerLap;
+                if (at == Start) wrapsAt = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds + TimerLap;
+                if (at == Stop) wrapsAt = Never;
                 return value;
             }, new Core.Range(0, 0x44));
+            machine.SystemBus.SetHookBeforePeripheralWrite<uint>(clock, (value, at) => { isCrystalOff = at == Stop; return value; }, new Core.Range(0, 8));
+            machine.SystemBus.SetHookBeforePeripheralWrite<uint>(uart, (value, at) => { isLineOff = at == Stop; return value; }, new Core.Range(0, 8));
             var input = new StreamReader("/dev/fd/3");
             for (string line; (line = input.ReadLine()) != null; Say("done"))
             {
@@ -273,7 +300,9 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                         Array.Clear(writes);
                         Restart();
                         break;
-                    case "wear": Say("said {\"erasures\":[" + string.Join(",", erasures) + "]}"); break;
+                    case "wear":
+                        Say($"said {{\"erasures\":[{string.Join(",", erasures)}],\"port\":{uicr.Word & 0xFF},\"off\":[{crystalOff},{lineOff}]}}");
+                        break;
                     default: Say($"fault no such command: {line}"); break;
                 }
             }

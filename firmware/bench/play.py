@@ -18,11 +18,12 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 QUIET_MESH, BENCH = os.environ["QUIET_MESH"], os.environ["FIRMWARE_BENCH"]
+PERIOD_S = 120
 CLASS = {
     "radio": "{ bits_per_s = 1000000, overhead_us = 170,"
     " turnaround_slots = 12, max_frame_len = 255 }",
     "save_ms": "4000",
-    "period_s": "120",
+    "period_s": str(PERIOD_S),
 }
 
 # A rover is left out of about one run in a hundred, and takes about ten to learn a missed epoch.
@@ -199,7 +200,7 @@ def story(survey: Survey, is_away: bool) -> None:
             survey.play()
         command("steer", "air", "heal")
     survey.play_until_counted(lambda: bool(board.ask("status")["node"]["epoch"] == 1))
-    report(board.ask("usage"), board.tell("wear")["erasures"], survey.runs)
+    report(board.ask("usage"), board.tell("wear"), survey.runs)
 
     board.restart(board.dump("now"))
     survey.recall()
@@ -283,6 +284,28 @@ def stuck(survey: Survey) -> None:
     survey.board.tell("wait 65000000")
 
 
+def sleep(survey: Survey) -> None:
+    """Its client has no more to say, and then writes a line that must wait until the board wakes."""
+    board = survey.board
+    before = board.tell("wear")["off"]
+    board.tell("type sleep")
+    board.tell("wait 2000000")
+    board.tell("type add 5 asleep")
+    require(board.tell("wait 2000000") is None, "the line is still on")
+    survey.acks.append((survey.own, 5, survey.runs))
+    survey.play()
+    for name, was, off in zip(["crystal", "line"], before, board.tell("wear")["off"], strict=True):
+        require(2 * (off - was) > PERIOD_S * 1e6, f"the {name} was off for {off - was} µs")
+
+
+def total(survey: Survey) -> None:
+    """A running total is sent twice, and then a late repeat of a lower one."""
+    tally = sum(it for at, it, _ in survey.acks if at == survey.own)
+    for sent in tally + 40, tally + 40, tally + 10:
+        require(survey.board.ask(f"total {sent} 0")["tally"] == tally + 40, "the tally is wrong")
+    survey.acks.append((survey.own, 40, survey.runs))
+
+
 def long_results(survey: Survey) -> None:
     """Every result that it keeps is full of orders. An epoch begins, and then the power fails."""
     peer = f"fleet/station-{survey.peer}"
@@ -297,7 +320,8 @@ def long_results(survey: Survey) -> None:
 
 
 MISHAPS = {
-    it.__name__: it for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, long_results)
+    it.__name__: it
+    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, sleep, total, long_results)
 }
 
 
@@ -309,16 +333,19 @@ def suffer(survey: Survey, mishaps: list[str]) -> None:
         survey.recall()
         survey.play_until_counted()
     usage = survey.board.ask("usage")
-    report(usage, survey.board.tell("wear")["erasures"], survey.runs)
+    report(usage, survey.board.tell("wear"), survey.runs)
     used, size = usage["memory"]["heap"]
     require(2 * used < size, "too little of the heap is left for a large fleet")
     print("PASS: it kept its results and was counted after each")
 
 
-def report(usage: Any, erasures: list[int], runs: int) -> None:
+def report(usage: Any, wear: Any, runs: int) -> None:
+    erasures = wear["erasures"]
+    require(wear["port"] == 0, "the debug port is open")
     for name, (used, size) in usage["memory"].items():
         print(f"{name}: {used / 1024:.0f} of {size / 1024:.0f} KiB")
-        require(used < size, f"the {name} is too small")
+        spare = size // 5 if name == "heap" else 0
+        require(used + spare < size, f"the {name} is too small")
     print(f"erasures: {sum(erasures) / runs:.1f} pages a run, of {len(erasures)}")
     print("late since the last start: {} plans and {} frames".format(*usage["time"]["late"]))
     print(f"{'call':6}{'phase':18}{'count':>6}{'mean µs':>10}{'worst µs':>10}")

@@ -1,17 +1,21 @@
 //! The fleet's time, in µs. A GPS receiver's pulse on P0.03 starts each second, and the serial line names it.
+//!
+//! Ticks come from a timer on the fast crystal, which draws about 1 mA. While the board sleeps they come from
+//! the real-time counter, which draws a thousandth of that.
 
 use core::cell::RefCell;
-use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicBool, AtomicU32};
 
 use cortex_m::interrupt::{Mutex, free};
+use nrf_pac::clock::vals::Lfclksrc;
 use nrf_pac::gpio::vals::Pull;
 use nrf_pac::gpiote::vals::{Mode, Polarity};
 use nrf_pac::timer::vals::Bitmode;
-use nrf_pac::{CLOCK, GPIOTE, PPI};
+use nrf_pac::{CLOCK, GPIOTE, PPI, RTC0};
 use quiet_mesh_firmware::{PulseClock, Tick};
 
-/// It is never cleared, so no edge can disturb it.
+/// It is cleared only as the board wakes, so no edge can disturb it.
 pub use nrf_pac::TIMER3 as TIMER;
 
 /// The timer's channels.
@@ -24,24 +28,99 @@ const UPKEEP: usize = 5;
 
 const UPKEEP_US: Tick = 1_000_000;
 
+/// The real-time counter's steps in a second, and its bits.
+const SLOW_SECOND: u32 = 32_768;
+const SLOW_MASK: u32 = (1 << 24) - 1;
+
 /// After so many edges the pin is ignored until the next upkeep, so that noise cannot take all the processor's time.
 const MOST_EDGES: u32 = 250;
 
 static CLOCK_STATE: Mutex<RefCell<PulseClock>> = Mutex::new(RefCell::new(PulseClock::new()));
 static EDGES: AtomicU32 = AtomicU32::new(0);
+static IS_ASLEEP: AtomicBool = AtomicBool::new(false);
+
+/// The tick at which the timer was 0. In a sleep, that at which the real-time counter was [`SLOW_BASE`].
+static BASE: AtomicU32 = AtomicU32::new(0);
+static SLOW_BASE: AtomicU32 = AtomicU32::new(0);
 
 fn with<T>(work: impl FnOnce(&mut PulseClock) -> T) -> T {
     free(|lock| work(&mut CLOCK_STATE.borrow(lock).borrow_mut()))
 }
 
 fn read() -> Tick {
+    if IS_ASLEEP.load(Relaxed) {
+        return slow_tick(RTC0.counter().read().0);
+    }
     TIMER.tasks_capture(READING).write_value(1);
-    TIMER.cc(READING).read()
+    captured(READING)
+}
+
+fn slow_tick(step: u32) -> Tick {
+    let steps = step.wrapping_sub(SLOW_BASE.load(Relaxed)) & SLOW_MASK;
+    let us = u64::from(steps) * u64::from(UPKEEP_US) / u64::from(SLOW_SECOND);
+    BASE.load(Relaxed).wrapping_add(us as Tick)
+}
+
+fn captured(channel: usize) -> Tick {
+    BASE.load(Relaxed).wrapping_add(TIMER.cc(channel).read())
+}
+
+fn set_tick(channel: usize, tick: Tick) {
+    TIMER
+        .cc(channel)
+        .write_value(tick.wrapping_sub(BASE.load(Relaxed)));
+}
+
+/// Counts the sleep from `tick`, when the real-time counter was at `step`, and has it interrupt a second later.
+fn set_slow_base(tick: Tick, step: u32) {
+    BASE.store(tick, Relaxed);
+    SLOW_BASE.store(step, Relaxed);
+    RTC0.cc(0)
+        .write(|it| it.0 = step.wrapping_add(SLOW_SECOND) & SLOW_MASK);
+}
+
+/// Stops the fast crystal, if the time is exact. From `until_us` on, there is no time unless it is so again.
+pub fn sleep(until_us: i64) {
+    with(|clock| {
+        if clock.sleep(until_us) {
+            set_slow_base(read(), RTC0.counter().read().0);
+            IS_ASLEEP.store(true, Relaxed);
+            TIMER.tasks_stop().write_value(1);
+            CLOCK.tasks_hfclkstop().write_value(1);
+        }
+    });
+}
+
+/// Starts it again. The time is exact after three pulses.
+pub fn wake() {
+    if !IS_ASLEEP.load(Relaxed) {
+        return;
+    }
+    start_fast_crystal();
+    with(|clock| {
+        BASE.store(read(), Relaxed);
+        TIMER.tasks_clear().write_value(1);
+        TIMER.tasks_start().write_value(1);
+        TIMER.cc(UPKEEP).write_value(UPKEEP_US);
+        IS_ASLEEP.store(false, Relaxed);
+        // An edge that waits has no capture.
+        GPIOTE.events_in(0).write_value(0);
+        clock.wake();
+    });
+}
+
+fn start_fast_crystal() {
+    CLOCK.events_hfclkstarted().write_value(0);
+    CLOCK.tasks_hfclkstart().write_value(1);
+    while CLOCK.events_hfclkstarted().read() == 0 {}
 }
 
 pub fn start() {
-    CLOCK.tasks_hfclkstart().write_value(1);
-    while CLOCK.events_hfclkstarted().read() == 0 {}
+    start_fast_crystal();
+    CLOCK.lfclksrc().write(|it| it.set_src(Lfclksrc::Xtal));
+    CLOCK.tasks_lfclkstart().write_value(1);
+    RTC0.intenset().write(|it| it.set_compare(0, true));
+    RTC0.tasks_start().write_value(1);
     TIMER.bitmode().write(|it| it.set_bitmode(Bitmode::_32bit));
     TIMER.prescaler().write(|it| it.set_prescaler(4));
     TIMER.cc(UPKEEP).write_value(UPKEEP_US);
@@ -78,7 +157,11 @@ pub fn connect(channel: usize, event: *mut u32, task: *mut u32) {
 pub fn take_edge() {
     GPIOTE.events_in(0).write_value(0);
     with(|clock| {
-        clock.take_edge(TIMER.cc(PIN).read());
+        clock.take_edge(if IS_ASLEEP.load(Relaxed) {
+            read()
+        } else {
+            captured(PIN)
+        });
         if EDGES.fetch_add(1, Relaxed) >= MOST_EDGES {
             GPIOTE.intenclr(0).write(|it| it.0 = 1);
             clock.skip_edges();
@@ -98,8 +181,25 @@ pub fn take_alarms() {
     with(|clock| {
         let tick = read();
         clock.expire(tick);
-        TIMER.cc(UPKEEP).write_value(tick.wrapping_add(UPKEEP_US));
+        set_tick(UPKEEP, tick.wrapping_add(UPKEEP_US));
     });
+    heed_edges();
+}
+
+/// The same for the real-time counter, in a sleep.
+pub fn take_slow_alarm() {
+    RTC0.events_compare(0).write_value(0);
+    if IS_ASLEEP.load(Relaxed) {
+        with(|clock| {
+            let step = RTC0.counter().read().0;
+            set_slow_base(slow_tick(step), step);
+            clock.expire(read());
+        });
+        heed_edges();
+    }
+}
+
+fn heed_edges() {
     if EDGES.swap(0, Relaxed) > MOST_EDGES {
         GPIOTE.events_in(0).write_value(0);
         GPIOTE.intenset(0).write(|it| it.0 = 1);
@@ -118,6 +218,6 @@ pub fn now() -> Option<i64> {
 /// Has a channel raise its event at `us`. A pulse may move that by a few µs, and calls for setting it again.
 pub fn set(channel: usize, us: i64) {
     if let Some(tick) = with(|clock| clock.tick_at(us)) {
-        TIMER.cc(channel).write_value(tick);
+        set_tick(channel, tick);
     }
 }

@@ -24,12 +24,14 @@ use self::player::Player;
 fn main() -> ! {
     watchdog::start();
     memory::start();
+    memory::lock_debug_port();
     clock::start();
     serial::start();
     radio::start(random());
     for it in [
         Interrupt::RADIO,
         Interrupt::TIMER3,
+        Interrupt::RTC0,
         Interrupt::GPIOTE,
         Interrupt::UARTE0,
     ] {
@@ -49,6 +51,11 @@ fn main() -> ! {
         player.retune(rover.calendar());
         while rover.epoch() == epoch {
             watchdog::feed();
+            let sleeps_until = player.sleeps_until();
+            if sleeps_until.is_none() {
+                clock::wake();
+                serial::wake();
+            }
             if player.step(&mut rover) || player.is_between_runs() && answer.send_some() {
                 continue;
             }
@@ -57,12 +64,20 @@ fn main() -> ! {
                 Some(Ok(line)) if line.trim() == "usage" => {
                     answer.begin(json!({ "memory": memory::usage(), "time": player.usage() }));
                 }
-                Some(Ok(line)) => answer.begin(rover.answer(&line)),
+                Some(Ok(line)) if line.trim() == "sleep" => serial::sleep(),
+                Some(Ok(line)) => {
+                    // A save halts the processor, and only the timer dates a pulse without it.
+                    clock::wake();
+                    answer.begin(rover.answer(&line));
+                }
                 Some(Err(serial::NoRoom)) => {
                     answer.begin(r#"{"error":"too many lines were waiting: send this one again"}"#);
                 }
-                // It returns at once if an interrupt has come since the last time.
-                None => cortex_m::asm::wfe(),
+                None => {
+                    sleeps_until.inspect(|&it| clock::sleep(it));
+                    // It returns at once if an interrupt has come since the last time.
+                    cortex_m::asm::wfe();
+                }
             }
         }
     }
@@ -85,6 +100,11 @@ fn random<const N: usize>() -> [u8; N] {
 fn TIMER3() {
     clock::take_alarms();
     radio::with(|it| it.serve());
+}
+
+#[interrupt]
+fn RTC0() {
+    clock::take_slow_alarm();
 }
 
 /// A pulse may have moved the next slot's edge.

@@ -7,10 +7,11 @@ use core::ops::Range;
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
+use cortex_m::peripheral::SCB;
 use cortex_m_rt::{STACK_PAINT_VALUE, heap_start};
 use embedded_alloc::TlsfHeap;
-use nrf_pac::NVMC;
 use nrf_pac::nvmc::vals::Wen;
+use nrf_pac::{NVMC, UICR};
 use quiet_mesh_firmware::{Nor, PAGE_LEN, PAGES};
 use serde_json::{Value, json};
 
@@ -50,6 +51,15 @@ pub fn start() {
     // SAFETY: the linker puts nothing above the statics.
     unsafe { HEAP.init(heap_start() as usize, RAM_END - heap_start() as usize) }
     NVMC.icachecnf().write(|it| it.set_cacheen(true));
+}
+
+/// Whoever holds the board could otherwise read its keys. Only erasing the whole chip opens the port again.
+pub fn lock_debug_port() {
+    if UICR.approtect().read().0 as u8 != 0 {
+        with_mode(Wen::Wen, || UICR.approtect().write(|it| it.0 = 0xFFFF_FF00));
+        // It takes force at a restart.
+        SCB::sys_reset();
+    }
 }
 
 /// Overwrites what earlier calls have left on the stack, keys included.

@@ -10,6 +10,9 @@ use serde_json::{Value, json};
 use crate::clock;
 use crate::radio::{self, Act};
 
+/// The board wakes this long before a run: three pulses, and two that it may miss.
+const WAKING_US: i64 = 6_000_000;
+
 pub struct Player {
     timing: Timing,
     shift_ns: i64,
@@ -42,6 +45,12 @@ impl Player {
 
     pub fn is_between_runs(&self) -> bool {
         self.block().is_none()
+    }
+
+    /// When the next run starts, if there is time to sleep before that.
+    pub fn sleeps_until(&self) -> Option<i64> {
+        let start = self.us_at(self.time?.next_run(), 0);
+        (self.is_between_runs() && clock::now()? + WAKING_US < start).then_some(start)
     }
 
     fn block(&self) -> Option<(Run, Block)> {

@@ -5,6 +5,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::cell::RefCell;
 use core::fmt;
+use core::sync::atomic::AtomicBool;
+use core::sync::atomic::Ordering::Relaxed;
 
 use cortex_m::interrupt::{Mutex, free};
 use nrf_pac::UART0;
@@ -17,6 +19,7 @@ const LONGEST_LINE: usize = 80;
 /// Any more are refused, each in its turn.
 const MOST_LINES: usize = 32;
 
+static IS_ON: AtomicBool = AtomicBool::new(false);
 static LINE: Mutex<RefCell<Vec<u8>>> = Mutex::new(RefCell::new(Vec::new()));
 static LINES: Mutex<RefCell<Lines>> = Mutex::new(RefCell::new(Lines {
     waiting: VecDeque::new(),
@@ -49,8 +52,21 @@ pub fn start() {
     UART0.config().write(|it| it.set_hwfc(true));
     UART0.enable().write(|it| it.set_enable(Enable::Enabled));
     UART0.intenset().write(|it| it.set_rxdrdy(true));
-    UART0.tasks_startrx().write_value(1);
-    UART0.tasks_starttx().write_value(1);
+    wake();
+}
+
+/// Stops the line, which draws about 0.6 mA. Flow control holds the client's bytes until [`wake`].
+pub fn sleep() {
+    IS_ON.store(false, Relaxed);
+    UART0.tasks_stoprx().write_value(1);
+    UART0.tasks_stoptx().write_value(1);
+}
+
+pub fn wake() {
+    if !IS_ON.swap(true, Relaxed) {
+        UART0.tasks_startrx().write_value(1);
+        UART0.tasks_starttx().write_value(1);
+    }
 }
 
 /// Serves the line's interrupt. That of a sent byte only wakes the main loop.
@@ -110,17 +126,22 @@ pub struct Answer {
 
 impl Answer {
     pub fn is_sent(&self) -> bool {
-        self.unsent.is_empty()
+        self.unsent.is_empty() && self.has_byte_gone()
+    }
+
+    fn has_byte_gone(&self) -> bool {
+        !self.is_byte_out || UART0.events_txdrdy().read() != 0
     }
 
     pub fn begin(&mut self, line: impl fmt::Display) {
         assert!(self.is_sent(), "one answer at a time");
+        wake();
         self.unsent = alloc::format!("{line}\n").into_bytes().into();
     }
 
     /// Returns whether it has sent a byte. If not, an interrupt tells when it can.
     pub fn send_some(&mut self) -> bool {
-        if self.is_byte_out && UART0.events_txdrdy().read() == 0 {
+        if !self.has_byte_gone() {
             return false;
         }
         let Some(byte) = self.unsent.pop_front() else {
@@ -140,6 +161,7 @@ fn send(byte: u8) {
 
 /// For a panic, when there may be no heap. It gives up on a host that does not read.
 pub fn say_last_words(line: impl fmt::Display) {
+    wake();
     _ = fmt::write(&mut Impatient, format_args!("{line}\n"));
 }
 

@@ -3,7 +3,7 @@
 use alloc::string::ToString;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::{Event, Input, Refusal, Run};
+use quiet_mesh_core::{Change, Event, Input, Refusal, Run};
 use serde_json::{Value, json};
 
 use crate::{Error, Nor, Rover};
@@ -34,10 +34,18 @@ impl<F: Nor> Rover<F> {
     fn obey(&mut self, words: &[&str]) -> Result<Value, Error> {
         match *words {
             ["add", amount, key] => self.submit(&Input::add(amount.parse()?).key(key)),
+            ["total", total, season] => self.total(total.parse()?, season.parse()?),
             ["result", run] => self.result(run.parse()?),
             ["status"] => Ok(json!({ "shut_out": self.is_shut_out, "node": self.node.status() })),
-            _ => Err("say `add AMOUNT KEY`, `result RUN` or `status`".into()),
+            _ => Err("say `total TOTAL SEASON`, `add AMOUNT KEY`, `result RUN` or `status`".into()),
         }
+    }
+
+    fn total(&mut self, total: u32, season: u32) -> Result<Value, Error> {
+        self.submit(&Input::new("tally", Change::Total { total, season }))?;
+        Ok(json!(
+            self.node.inquiry(None).total("tally", season, total)?
+        ))
     }
 
     /// It has no `committed` only if the rover never did commit the run, and never will.

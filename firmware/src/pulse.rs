@@ -11,6 +11,12 @@ const MOST_DRIFT: i32 = 100;
 /// How far a pulse may be from where it is due. Each of two readings of the counter is rounded.
 const JITTER_US: i32 = 3;
 
+/// The same while the board sleeps, when its counter has steps of 31 µs and another crystal.
+const SLEEPING_JITTER_US: i32 = 2 * 31 + MOST_DRIFT;
+
+/// After a sleep it takes one pulse to find the phase, one the drift, and one to bear both out.
+const WAKING_PULSES: u8 = 3;
+
 /// The time outlasts two missed pulses, as when a stray edge overwrites one while the flash halts the processor.
 const HOLDOVER_US: i32 = 3 * (SECOND_US + MOST_DRIFT);
 
@@ -36,6 +42,16 @@ struct Lock {
     second: Option<i32>,
     /// There is no time while the latest lines disagree with the count.
     dissent: Option<Dissent>,
+    /// The time is then only good enough to wait by.
+    sleep: Option<Sleep>,
+}
+
+#[derive(Clone, Copy)]
+struct Sleep {
+    /// There is no time from here on, unless the pulses have made it exact.
+    until_us: i64,
+    /// The pulses that have come since the board woke. None while it sleeps.
+    pulses: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,15 +69,29 @@ impl Lock {
         ticks - ticks * self.drift / SECOND_US
     }
 
-    fn take_edge(&mut self, ticks: i32) {
+    /// Returns false if two edges are so close that either may have been the pulse.
+    fn take_edge(&mut self, ticks: i32) -> bool {
         let us = self.us_in(ticks);
         let seconds = (us + SECOND_US / 2) / SECOND_US;
-        if seconds == 0 || (us - seconds * SECOND_US).abs() > seconds * JITTER_US {
-            return;
+        let pulses = self.sleep.map_or(Some(WAKING_PULSES), |it| it.pulses);
+        let is_rough = pulses < Some(WAKING_PULSES - 1);
+        let jitter = if is_rough {
+            SLEEPING_JITTER_US
+        } else {
+            JITTER_US
+        };
+        if seconds == 0 || (us - seconds * SECOND_US).abs() > seconds * jitter {
+            return !is_rough || us > 2 * jitter;
         }
         self.last_pulse = self.last_pulse.wrapping_add_signed(ticks);
-        self.drift = (ticks / seconds - SECOND_US).clamp(-MOST_DRIFT, MOST_DRIFT);
         self.second = self.second.map(|it| it.wrapping_add(seconds));
+        if pulses > Some(0) {
+            self.drift = (ticks / seconds - SECOND_US).clamp(-MOST_DRIFT, MOST_DRIFT);
+        }
+        let pulses = pulses.map(|it| it + 1);
+        self.sleep =
+            (self.sleep.filter(|_| pulses < Some(WAKING_PULSES))).map(|it| Sleep { pulses, ..it });
+        true
     }
 }
 
@@ -78,8 +108,10 @@ impl PulseClock {
     pub fn take_edge(&mut self, tick: Tick) {
         self.expire(tick);
         let before = self.last_edge.replace(tick);
-        if let Some(lock) = &mut self.lock {
-            return lock.age(tick).map_or((), |it| lock.take_edge(it));
+        if self.lock.is_some() {
+            self.lock
+                .take_if(|lock| lock.age(tick).is_some_and(|it| !lock.take_edge(it)));
+            return;
         }
         let drift = before.map(|it| tick.wrapping_sub(it).wrapping_sub(SECOND_US as u32) as i32);
         let drift = drift.filter(|it| (-MOST_DRIFT..=MOST_DRIFT).contains(it));
@@ -88,7 +120,22 @@ impl PulseClock {
             drift,
             second: None,
             dissent: None,
+            sleep: None,
         });
+    }
+
+    /// Has the ticks come from the board's slow crystal, if the time is exact now. Returns whether it is.
+    /// The board must [wake](Self::wake) some seconds before `until_us`, or as soon as it has no time.
+    pub fn sleep(&mut self, until_us: i64) -> bool {
+        let is_exact = self.named().is_some_and(|it| it.0.sleep.is_none());
+        let (lock, pulses) = (self.lock.as_mut().filter(|_| is_exact), None);
+        (lock.map(|it| it.sleep = Some(Sleep { until_us, pulses }))).is_some()
+    }
+
+    /// The ticks come from the fast crystal again.
+    pub fn wake(&mut self) {
+        let sleep = self.lock.as_mut().and_then(|it| it.sleep.as_mut());
+        sleep.map(|it| it.pulses.get_or_insert(0));
     }
 
     /// Some edges were not looked at, so the next is not known to end a second with no other.
@@ -120,7 +167,8 @@ impl PulseClock {
     /// The fleet's time at `tick`, in µs.
     pub fn time_at(&self, tick: Tick) -> Option<i64> {
         let (lock, pulse_us) = self.named()?;
-        Some(pulse_us + i64::from(lock.us_in(lock.age(tick)?)))
+        let us = pulse_us + i64::from(lock.us_in(lock.age(tick)?));
+        lock.sleep.is_none_or(|it| us < it.until_us).then_some(us)
     }
 
     /// A tick at which the time is `us` or within 1 µs after, or else one at which it has run out.

@@ -41,6 +41,25 @@ impl Board {
 }
 
 #[test]
+fn after_a_sleep_there_is_no_time_in_a_run_until_the_pulses_have_made_it_exact() {
+    for (pulses, has_twin) in [(2, false), (3, false), (3, true)] {
+        let mut board = Board::locked(20.0);
+        assert!(board.clock.sleep(9 * SECOND + 500_000));
+        // The slow counter reads each pulse up to 31 µs early. Hum that is as close could be the pulse.
+        (3..7).for_each(|it| board.edge(it * SECOND - it % 2 * 31));
+        has_twin.then(|| board.edge(6 * SECOND + 90));
+        assert_eq!(board.error_at(6 * SECOND + 900).is_none(), has_twin);
+        board.clock.wake();
+        (7..7 + pulses).for_each(|it| board.edge(it * SECOND));
+        let error = board.error_at(9 * SECOND + 600_000);
+        assert_eq!(
+            error.map(|it| it <= 2),
+            (pulses == 3 && !has_twin).then_some(true)
+        );
+    }
+}
+
+#[test]
 fn a_crystal_that_is_off_keeps_the_edges_of_slots() {
     for ppm in [-60.5, -20.0, 0.0, 0.4, 39.7, 99.0] {
         let mut board = Board::locked(ppm);

@@ -102,7 +102,7 @@ impl Chain {
 
     /// That in the next epoch of the machine which was rover `id` in `epoch`.
     fn membership(&self, id: usize, epoch: u32) -> Option<Membership> {
-        let held = |it: &Epoch| it.rovers.get(id)?.clone();
+        let held = |it: &Epoch| it.rovers.get(id).cloned();
         let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
         let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
         let (last_in, mut gap) = self.0.iter().rev().find_map(its_own)?;

@@ -62,7 +62,12 @@ impl<'de> Deserialize<'de> for Memberships {
 
 #[test]
 fn they_are_stored_as_a_plain_list() {
-    let since = |since| (since > 0).then(|| Membership { since, ..Default::default() });
+    let since = |since| {
+        (since > 0).then(|| Membership {
+            since,
+            ..Default::default()
+        })
+    };
     let mut plain = [1, 1, 0, 0, 2, 1, 1].map(since).to_vec();
     let mut short = Memberships::from_iter(plain.clone());
     plain[4] = since(1);

@@ -50,13 +50,15 @@ pub struct Fleet {
     rest: u8,
     fence: Option<Arc<Layout>>,
     timetable: Option<Arc<Timetable>>,
-    /// Each station's place in the fence, by id from the lowest that has one.
-    indices: (usize, Arc<[Option<Index>]>),
+    indices: Indices,
     powers: Powers,
     fingerprint: [u8; 32],
     binding: [u8; 32],
     pub(crate) commons: Option<Arc<dyn commons::Commons>>,
 }
+
+/// The lowest id that has a place in the fence, and the place of each from there on.
+type Indices = (usize, Arc<[Option<Index>]>);
 
 /// A fleet that cannot run.
 #[derive(Debug, thiserror::Error)]
@@ -304,7 +306,7 @@ impl Fleet {
     }
 }
 
-fn indices(layout: &Layout, roles: &[Role]) -> Result<(usize, Arc<[Option<Index>]>), FleetError> {
+fn indices(layout: &Layout, roles: &[Role]) -> Result<Indices, FleetError> {
     let mut indices = vec![None; roles.len()];
     for (index, station) in (0..).zip(&layout.fence().stations) {
         match roles.get(usize::from(station.id)) {

@@ -186,7 +186,10 @@ impl Snapshot {
             let row = self.row(id);
             context.rovers += 1;
             if row.name.run == run {
-                members.push(Member { station: id, input: &[] });
+                members.push(Member {
+                    station: id,
+                    input: &[],
+                });
                 inputs.extend(shown(fields, row.values));
                 continue;
             }

@@ -783,7 +783,13 @@ fn a_rover_whose_hardware_was_replaced_alone_has_an_alias_and_a_handover() {
     let alias = table.row_cipher.alias(7);
     (0..3).for_each(|_| table.change(vec![Role::Rover; 40], &["census"], false));
     let mut link = table.fleet.link().clone();
-    link.rovers[7].as_mut().unwrap().since = 2;
+    link.rovers.set(
+        7,
+        Some(crate::chain::Membership {
+            since: 2,
+            ..Default::default()
+        }),
+    );
     table.fleet = table.fleet.clone().in_epoch(link);
     let keys =
         Keys::new(&SECRET, 0).with_row_key(&operator_secret(&SECRET), table.fleet.table_history());

@@ -84,7 +84,7 @@ impl<D: Drive> World<D> {
         // Letting a rover in again undoes its first retirement only, since a membership has one gap.
         let has_gap = |&id: &StationId| {
             let membership = self.sim.fleet().link().rovers.get(usize::from(id));
-            matches!(membership, Some(Some(it)) if !it.gap.is_empty())
+            matches!(membership, Some(it) if !it.gap.is_empty())
         };
         let is_for_good = heir.is_some() || retired.iter().any(has_gap);
         let has_spare = self.chain.len() as u32 > self.sim.fleet().epoch() + 1;

@@ -85,7 +85,8 @@ impl Story {
         if is_released && !self.breaks(ReleasedEpochsNeedOwnQuorum) {
             epoch.floor.quorum = self.quorum_for_all_before(index);
         }
-        for membership in epoch.rovers.iter_mut().flatten() {
+        let mut rovers = Vec::from_iter(epoch.rovers.iter().map(|it| it.cloned()));
+        for membership in rovers.iter_mut().flatten() {
             if self.breaks(NewHardwareHasOldVotes) {
                 membership.since = 0;
             }
@@ -93,6 +94,7 @@ impl Story {
                 membership.gap = Default::default();
             }
         }
+        epoch.rovers = rovers.into_iter().collect();
         Ok(epoch)
     }
 

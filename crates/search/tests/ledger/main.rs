@@ -202,7 +202,11 @@ impl Fleet {
         let old = self.0.fleet().clone();
         let new = next_epoch(&[&old], old.roles().to_vec(), |it| it.season = season).unwrap();
         let mut link = new.link().clone();
-        link.rovers[usize::from(X)].as_mut().unwrap().since = self.1.unwrap_or(0);
+        let (since, gap) = (self.1.unwrap_or(0), Default::default());
+        link.rovers.set(
+            X.into(),
+            Some(quiet_mesh_core::chain::Membership { since, gap }),
+        );
         self.0.begin_epoch(new.in_epoch(link));
         ROVERS.for_each(|id| self.0.succeed(id).unwrap());
     }

@@ -31,11 +31,7 @@ fn begin(sim: &mut Sim, is_new_era: bool, season: u32) {
         gap: Default::default(),
     };
     let mut link = fleet.link().clone();
-    link.rovers = Vec::from_iter(
-        last.rovers
-            .iter()
-            .map(|it| it.clone().or(Some(new.clone()))),
-    );
+    link.rovers = FromIterator::from_iter(last.rovers.iter().map(|it| it.or(Some(&new)).cloned()));
     (link.season, link.floor) = (season, if is_new_era { link.floor } else { last.floor });
     let fleet = fleet.in_epoch(link);
     let were_up = Vec::from_iter((0..STATIONS).map(|id| sim.node(id).is_some()));

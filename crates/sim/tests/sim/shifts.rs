@@ -75,7 +75,8 @@ impl Crew {
     fn retire(&mut self, id: StationId) {
         let last = self.sim.fleet().clone();
         let (mut link, mut roles) = (last.link().clone(), last.roles().to_vec());
-        (roles[usize::from(id)], link.rovers[usize::from(id)]) = (Role::Retired, None);
+        roles[usize::from(id)] = Role::Retired;
+        link.rovers.set(id.into(), None);
         link.number += 1;
         let (algorithm, fence) = (
             resolve(Catalog::default(), self.list),
