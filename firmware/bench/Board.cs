@@ -123,6 +123,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly Watchdog watchdog;
         readonly Miscellaneous.NRF_CLOCK clock;
         readonly Uicr uicr;
+        readonly Timers.NRF52840_RTC rtc;
         readonly Queue<string> heldLines = new Queue<string>();
         readonly Random rng = new Random(1);
         readonly StringBuilder said = new StringBuilder();
@@ -133,9 +134,9 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
             UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi, Watchdog watchdog,
-            Miscellaneous.NRF_CLOCK clock, Uicr uicr)
+            Miscellaneous.NRF_CLOCK clock, Uicr uicr, Timers.NRF52840_RTC rtc)
         {
-            (this.clock, this.uicr) = (clock, uicr);
+            (this.clock, this.uicr, this.rtc) = (clock, uicr, rtc);
             (this.machine, this.flash, this.cpu, this.radio) = (machine, flash, cpu, radio);
             (this.uart, this.gpio, this.timer, this.ppi, this.watchdog) = (uart, gpio, timer, ppi, watchdog);
             timer.EventTriggered += it => ppi.Raise(TimerBase + it);
@@ -252,7 +253,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
 
         public void Serve()
         {
-            // Renode's timer would otherwise miss the instructions since the processor last stopped.
+            // Renode's timers would otherwise miss the instructions since the processor last stopped.
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(timer, (value, at) =>
             {
                 if (cpu.OnPossessedThread) cpu.SyncTime();
@@ -260,6 +261,11 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 if (at == Stop) wrapsAt = Never;
                 return value;
             }, new Core.Range(0, 0x44));
+            machine.SystemBus.SetHookAfterPeripheralRead<uint>(rtc, (value, at) =>
+            {
+                if (cpu.OnPossessedThread) cpu.SyncTime();
+                return rtc.ReadDoubleWord(at);
+            });
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(clock, (value, at) => { isCrystalOff = at == Stop; return value; }, new Core.Range(0, 8));
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(uart, (value, at) => { isLineOff = at == Stop; return value; }, new Core.Range(0, 8));
             var input = new StreamReader("/dev/fd/3");
