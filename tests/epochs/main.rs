@@ -21,6 +21,7 @@ mod open;
 mod over_the_air;
 mod periods;
 mod repeats;
+mod reports;
 mod restore;
 mod routine;
 mod stolen;

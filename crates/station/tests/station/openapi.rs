@@ -171,3 +171,59 @@ fn every_kind_of_answer_fits_the_description() {
     );
     assert!(metrics.contains("quiet_mesh_radio_attached{station=\"0\"} 0\n"));
 }
+
+#[test]
+fn so_do_those_of_reports() {
+    let mut scenario = canyon(3);
+    scenario.class.reports = 16;
+    let mut site = Site::provision(&quiet_mesh_testbed::roster_of(&scenario).unwrap());
+    site.start_air_over(&scenario, quiet_mesh_radio::control::Clock::Virtual);
+    site.start_stations(site.roster.clone().ids());
+    let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
+    let too_long = json!({"key": "b", "data": "A".repeat(87_384)}).to_string();
+    for (id, line, body, code) in [
+        (
+            0,
+            "POST /v1/records?wait=0",
+            r#"{"key":"a","data":"aGk="}"#,
+            200,
+        ),
+        (0, "POST /v1/records", r#"{"key":"a","data":""}"#, 422),
+        (0, "POST /v1/records", &too_long, 422),
+        (0, "POST /v1/records", r#"{"key":"a"}"#, 400),
+        (4, "POST /v1/records", r#"{"key":"a","data":""}"#, 409),
+        (0, "GET /v1/records?key=a&wait=0", "", 200),
+        (
+            0,
+            "POST /v1/condition",
+            r#"{"x_m":1,"y_m":-2,"battery":0}"#,
+            200,
+        ),
+        (0, "POST /v1/condition", r#"{"lat":91,"lon":0}"#, 400),
+        (0, "POST /v1/condition", r#"{"battery":101}"#, 400),
+        (
+            0,
+            "POST /v1/reports/acknowledgement",
+            r#"{"run":0,"answers":"03"}"#,
+            200,
+        ),
+        (
+            0,
+            "POST /v1/reports/acknowledgement",
+            r#"{"run":0,"answers":"4"}"#,
+            400,
+        ),
+        (0, "GET /v1/reports", "", 200),
+    ] {
+        api.ask(&site, id, line, body, code);
+    }
+    site.play_through(0);
+    assert_eq!(
+        api.ask(&site, 0, "GET /v1/reports?from=0&wait=600", "", 200)["windows"][0]["run"],
+        0
+    );
+    assert_eq!(
+        api.ask(&site, 0, "GET /v1/status", "", 200)["reports"]["waiting_bytes"],
+        2
+    );
+}
