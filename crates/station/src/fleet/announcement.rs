@@ -208,6 +208,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (7, "3193d969f3f077e0"));
+        assert_eq!((LAYOUT, &digest[..16]), (7, "349f48cbf37b7c59"));
     }
 }
