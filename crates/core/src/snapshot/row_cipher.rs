@@ -86,7 +86,7 @@ impl RowCipher {
         bundle: Option<&Bundle>,
     ) -> (Vec<u8>, Option<(u32, Vec<u8>)>) {
         let bundle = bundle.zip(bid_field(&self.fleet)).map(|(it, field)| {
-            let bytes = self.seal_bundle(id, run, it);
+            let bytes = self.seal_bundle(id, run, it, BUNDLE_STEP);
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
@@ -114,14 +114,18 @@ impl RowCipher {
                 letters: vec![it.clone()],
                 ..Bundle::default()
             };
-            [&self.seal_bundle(id, run, &alone)[..], &mark_of(row)].concat()
+            [
+                &self.seal_bundle(id, run, &alone, BUNDLE_STEP / 2)[..],
+                &mark_of(row),
+            ]
+            .concat()
         }))
     }
 
-    fn seal_bundle(&self, id: StationId, run: Run, it: &Bundle) -> Vec<u8> {
+    fn seal_bundle(&self, id: StationId, run: Run, it: &Bundle, step: usize) -> Vec<u8> {
         let widest = self.widest_id();
         let len = len_of(&(run, widest, it.with_only(widest), &it.carried));
-        let padded = len.next_multiple_of(BUNDLE_STEP);
+        let padded = len.next_multiple_of(step);
         (self.own).seal(Kind::Bundle, &(run, id, it, &it.carried), padded)
     }
 

@@ -129,8 +129,8 @@ fn with_no_fence_too() {
     assert!((0..24).all(|id| heard(&sim, id, 0..2).len() == 20));
 }
 
-/// What the posts hear. In the control, rover 1 takes rover 0's turns of the blobs too.
-struct Posts(Vec<(Run, Slot, Vec<u16>, usize)>, bool);
+/// What a post hears, or one that could hear as a relay does. In the control, rover 1 takes rover 0's turns of the blobs too.
+struct Posts(Vec<(Run, Slot, u16, usize)>, bool);
 
 impl Probe for Posts {
     fn plans(&mut self, block: Block<'_>) {
@@ -139,13 +139,10 @@ impl Probe for Posts {
         }
     }
 
-    fn needs(&self, it: Reception<'_>) -> bool {
-        !it.posts.is_empty()
-    }
-
     fn frame(&mut self, run: Run, it: Reception<'_>, frame: &mut [u8]) {
-        (self.0)
-            .extend((!it.posts.is_empty()).then(|| (run, it.slot, it.posts.to_vec(), frame.len())));
+        let relays = it.listeners.iter().filter(|&&id| id >= 20);
+        let hearers = it.posts.iter().chain(relays);
+        (self.0).extend(hearers.map(|&id| (run, it.slot, id, frame.len())));
     }
 }
 
@@ -154,8 +151,8 @@ impl Probe for Posts {
 fn twins_that_differ_in_their_urgent_orders_sound_the_same_unless_two_rovers_share_a_turn() {
     let record = |senders: StationId, is_control| {
         let mut scenario = canyon(20, 3_000.0, 20);
-        let posts = (19..).zip(scenario.positions().split_off(19));
-        scenario.posts = Vec::from_iter(posts.map(|(id, place)| Post { id, place }));
+        let place = scenario.station(0).place;
+        scenario.posts = vec![Post { id: 0, place }];
         let (mut sim, mut posts) = (start(&mut scenario), Posts(Vec::new(), is_control));
         for run in 0..6 {
             (run == 3).then(|| break_fence(&mut sim, &scenario));

@@ -22,7 +22,7 @@ pub enum Turns {
     /// In some turns of each cycle of so many. No other rover may have been granted those.
     Some {
         /// A bit for each.
-        own: u16,
+        own: u32,
         /// Its length.
         cycle: usize,
     },

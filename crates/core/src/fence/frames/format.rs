@@ -48,7 +48,7 @@ impl Format {
 
     /// The longest [cycle](super::Echo::granted) of turns in the blobs.
     pub fn grants(&self) -> usize {
-        if self.has_orders { 16 } else { 1 }
+        if self.has_orders { 24 } else { 1 }
     }
 
     /// The width of one of the reservations, the number after them, or none.

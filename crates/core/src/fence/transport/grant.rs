@@ -33,14 +33,14 @@ pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
     let keenest = others.rev().max_by_key(|&it| urgencies[it]);
     let copies = |first| (0..COPIES).flat_map(move |_| pieces(first));
     let mut cycle = Vec::from_iter(copies(UNHEARD).take(turns));
-    let left = turns - cycle.len();
-    cycle.extend(copies(REPEATED).take(if keenest.is_some() { left / 2 } else { left }));
-    let rest = if cycle.is_empty() {
-        1
-    } else {
-        turns - cycle.len()
-    };
-    cycle.extend(keenest.into_iter().cycle().take(rest));
+    cycle.extend(
+        copies(REPEATED)
+            .flat_map(|it| [Some(it), keenest])
+            .flatten(),
+    );
+    let len = if cycle.is_empty() { 1 } else { turns };
+    cycle.extend(keenest.into_iter().cycle().take(len));
+    cycle.truncate(len);
     cycle
 }
 
@@ -48,7 +48,7 @@ pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
 fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
     let (new, long, old) = (urgency(true, 1), urgency(true, 2), urgency(false, 1));
     assert_eq!(cycle(&[2, 9, 9, 0], 8), [1]);
-    assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 0, 1, 1, 1]);
+    assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 1, 0, 1, 0]);
     assert_eq!(cycle(&[old, long, 239, new], 5), [1, 1, 3, 1, 1]);
-    assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 1, 4, 4]);
+    assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 4, 1, 4]);
 }
