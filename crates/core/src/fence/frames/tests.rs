@@ -435,7 +435,7 @@ fn echo() {
             granted: vec![9],
             admitted,
         },
-        "01020315000000000000000000000082959daaf440a70a0000000000000000000000",
+        "01020315000000000000000000000000000000000082959daaf440a70a0000000000000000000000",
     );
     // A list of fewer ends with the padding, which is not written.
     check(true, |format| {
