@@ -131,7 +131,7 @@ impl<F: Nor> Rover<F> {
         let (pending, announcement) = self.identity.pending(&self.store).unzip();
         let abridged = announcement.map(|it| self.common_text().map(|known| abridge(&it, &known)));
         self.changes
-            .hold(pending, &[], &abridged.transpose()?.unwrap_or_default());
+            .hold(pending, &abridged.transpose()?.unwrap_or_default());
         self.changes.follow(&mut self.node);
         Ok(())
     }
@@ -169,9 +169,8 @@ impl<F: Nor> Rover<F> {
         }
     }
 
-    /// Takes the announcements that a run has brought, and erases the keys of the runs before it.
-    fn end_run(&mut self) -> Result<(), Error> {
-        self.changes.end_run(&self.node);
+    /// Takes the announcements that a beacon or a run has brought.
+    fn follow_changes(&mut self) {
         self.changes.follow(&mut self.node);
         for heard in self.changes.take_heard(&mut self.node) {
             self.take(heard);
@@ -180,6 +179,12 @@ impl<F: Nor> Rover<F> {
         if !self.changes.awaits_epoch() && self.is_marked_awaited() {
             _ = self.store.commit([(AWAITED, &[][..])].into());
         }
+    }
+
+    /// Also erases the keys of the runs before it.
+    fn end_run(&mut self) -> Result<(), Error> {
+        self.changes.end_run(&self.node);
+        self.follow_changes();
         // The fleet's word proves the time too.
         let run = self.proof.sure_run.max(self.node.heard_run().unwrap_or(0));
         if let Some(keys) = &mut self.identity.held[0].keys
@@ -265,11 +270,19 @@ impl<F: Nor> Host for Rover<F> {
             }
         }
         let is_deadline = slot == timing.slots_per_run;
+        let follows_beacon = is_silent && slot > 0 && timing.is_beacon(slot - 1);
         // The time was the old calendar's, so the board reads it anew.
         if self.change_over(now).expect("the next epoch opens") {
             return;
         }
         self.node.advance(now);
+        if follows_beacon {
+            // A beacon that it has heard in its own slots is of the same calendar.
+            self.follow_changes();
+            if self.change_over(now).expect("the next epoch opens") {
+                self.node.advance(now);
+            }
+        }
         if is_silent {
             (self.node.heard_run().into_iter()).for_each(|it| self.node.prove_clock(it));
             self.save();

@@ -8,27 +8,29 @@ use crate::fleet::{Fleet, ROVERS};
 /// It stays with most of the fence.
 const RELAY: usize = ROVERS + 6;
 
-/// Adds a rover, which moves the runs to another part of the period. Returns the first run.
-fn add_a_rover(fleet: &Fleet) -> u64 {
-    fleet.write("new.csv", "x_m,y_m\n10,0\n");
-    let line = format!("fleet add fleet new.csv --via fleet/station-{RELAY}");
-    crate::common::json(fleet.dir(), &line)["first_run"]
-        .as_u64()
-        .unwrap()
-}
-
+/// A rover that is added moves the runs to another part of the period.
 #[test]
-fn rovers_that_were_off_for_a_change_catch_up_though_they_are_most() {
-    let mut fleet = in_the_field();
-    (2..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
-    fleet.play_through(2);
-    let first_run = add_a_rover(&fleet);
-    fleet.play(3..=first_run);
-    fleet.await_all_in(1);
-    (2..ROVERS).for_each(|id| fleet.switch_on(id));
-    (2..ROVERS).for_each(|id| fleet.await_epoch(id, 0));
-    let runs = first_run + 1..first_run + 13;
-    fleet.play_until(runs, |run| fleet.result(0, run)["count"] == ROVERS);
+fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
+    let (theft, add) = ("stolen fleet 3", "add fleet new.csv");
+    for changes in [&[theft][..], &[add], &[add, theft, "add fleet more.csv"]] {
+        let (mut fleet, mut run) = (in_the_field(), 2);
+        fleet.write("new.csv", "x_m,y_m\n10,0\n");
+        fleet.write("more.csv", &format!("x_m,y_m\n{}", "20,0\n".repeat(30)));
+        fleet.run("submit fleet/station-7 --add 1000");
+        fleet.stations.retain(|&id, _| id >= ROVERS);
+        for change in changes {
+            let line = format!("fleet {change} --via fleet/station-{RELAY}");
+            let told = crate::common::json(fleet.dir(), &line);
+            let first_run = told["first_run"].as_u64().unwrap();
+            fleet.play(run..=first_run);
+            run = first_run + 1;
+        }
+        (0..ROVERS).for_each(|id| fleet.switch_on(id));
+        (0..ROVERS).for_each(|id| fleet.await_epoch(id, 0));
+        fleet.play_through(run);
+        let sum = 1255 - 8 * u64::from(changes.contains(&theft));
+        assert_eq!(fleet.result(0, run)["sum"], sum, "{changes:?}");
+    }
 }
 
 #[test]
@@ -169,6 +171,7 @@ fn a_rover_that_is_two_epochs_behind_for_the_last_run_of_one_is_in_the_first_of_
     fleet.change("stolen fleet 4");
     fleet.play_through(run + 1);
     fleet.start_station(7);
-    fleet.play_through(run + 2);
-    fleet.await_epoch(7, 2);
+    fleet.play(run + 2..=run + 3);
+    let sums = [run + 2, run + 3].map(|run| fleet.result(7, run)["sum"].take());
+    assert_eq!(sums, [255 - 8, 255 - 8 - 16]);
 }

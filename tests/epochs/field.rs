@@ -135,7 +135,7 @@ fn new_hardware_is_silent_and_takes_no_input_until_it_hears_that_its_change_is_i
 }
 
 #[test]
-fn a_new_relay_is_heard_from_the_run_after_it_has_heard_its_epoch() {
+fn a_new_relay_is_heard_from_the_run_whose_beacon_tells_it_of_its_epoch() {
     let mut fleet = in_the_field();
     assert_eq!(
         fleet.change(&format!("replace fleet {ROVERS}"))["first_run"],
@@ -144,22 +144,9 @@ fn a_new_relay_is_heard_from_the_run_after_it_has_heard_its_epoch() {
     fleet.play(2..=3);
     fleet.field_hardware(ROVERS, "fleet/epoch-1");
     fleet.start_station(ROVERS);
-    fleet.play(4..=5);
-    let down = [4, 5].map(|run| fleet.result(0, run)["relays_down"].take());
-    assert_eq!(down, [json!([ROVERS]), json!([])]);
-}
-
-#[test]
-fn a_theft_takes_force_with_every_rover_off_and_those_catch_up() {
-    let mut fleet = in_the_field();
-    fleet.stations.retain(|&id, _| id >= ROVERS);
-    fleet.run(&format!(
-        "fleet stolen fleet 3 --via fleet/station-{ROVERS}"
-    ));
-    fleet.play(2..=4);
-    assert_eq!(fleet.status(ROVERS + 1)["last_commit"]["epoch"], 1);
-    (0..ROVERS).for_each(|id| fleet.start_station(id));
-    fleet.play_until(5..9, |run| fleet.result(0, run)["sum"] == 255 - 8);
+    assert_eq!(fleet.status(ROVERS)["silent"], true);
+    fleet.play_through(4);
+    assert_eq!(fleet.result(0, 4)["relays_down"], json!([]));
 }
 
 #[test]

@@ -11,11 +11,10 @@ impl Fleet {
     }
 
     /// Gives it a radio on which 2 s hold the air time of two runs and not of three, and 4 s two whole runs.
-    /// The second of those two runs ends after the period does.
     fn slow_down(&self, period_s: u64) {
         let is_too_short = |run: Calendar| {
             let second = run.interleaved_with(&[run]).expect("it holds two");
-            run.interleaved_with(&[run, second]).is_some() || run.in_turn_with(&second) == run
+            run.interleaved_with(&[run, second]).is_some()
         };
         self.change_scenario(|it| {
             (it.class.period_s, it.class.save_ms) = (2, 200);

@@ -101,12 +101,43 @@ fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
 }
 
 #[test]
-fn a_fence_that_loses_every_disk_at_night_is_forced_on_without_a_dead_rover() {
+fn a_fence_whose_disks_all_go_back_at_night_says_so_and_goes_on_from_any_rover_of_the_last_shift() {
+    for is_wiped in [false, true] {
+        let mut fleet = in_the_field();
+        let relays = ROVERS..fleet.stations.len();
+        fleet.copy("fleet", "old");
+        fleet.run("submit fleet/station-7 --add 1000");
+        fleet.play_through(2);
+        fleet.stop(0..ROVERS);
+        fleet.play(3..=4);
+        fleet.stop(relays.clone());
+        for id in relays.clone() {
+            let [old, own] =
+                ["old", "fleet"].map(|it| Folder::of(&fleet.dir().join(it), id as u16));
+            own.wipe().unwrap();
+            if !is_wiped {
+                own.roll_back(&old.store()).unwrap();
+                let [from, to] = [old, own].map(|it| it.path().join("identity/own-entry"));
+                fs::copy(from, to).unwrap();
+            }
+            fleet.start_station(id);
+        }
+        fleet.play(5..=6);
+        assert_eq!(fleet.status(ROVERS)["voting"], "behind");
+        assert!(fleet.alarms(ROVERS).contains("no quorum"));
+        fleet.start_station(0);
+        assert_eq!(fleet.census(7), json!([1, 1255]), "wiped: {is_wiped}");
+        assert_eq!(fleet.result(0, 7)["follows"], 2);
+    }
+}
+
+#[test]
+fn one_whose_last_run_only_a_dead_rover_has_is_forced_on() {
     let mut fleet = in_the_field();
     let (relays, root) = (ROVERS..fleet.stations.len(), fleet.dir().join("fleet"));
-    fleet.stop(0..ROVERS);
+    fleet.stop(0..7);
     fleet.play_through(2);
-    fleet.stop(relays.clone());
+    fleet.stop(7..relays.end);
     (relays.clone()).for_each(|id| Folder::of(&root, id as u16).wipe().unwrap());
     (0..7).chain(relays).for_each(|id| fleet.start_station(id));
     assert_eq!(fleet.census(3), "too-few-disks");

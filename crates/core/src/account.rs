@@ -273,7 +273,8 @@ impl Account {
         if self.is_logging(run) {
             return None;
         }
-        let Some(input) = keeper.entry(run).filter(|_| !self.saver.is_stale()) else {
+        let is_current = !self.saver.is_stale() && keeper.fleet.epoch() == fleet.epoch();
+        let Some(input) = keeper.entry(run).filter(|_| is_current) else {
             self.saver.step(Step::Enter(run));
             return None;
         };

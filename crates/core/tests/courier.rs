@@ -50,7 +50,7 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
     for len in [1, 400, 5_000, MAX_ANNOUNCEMENT_LEN] {
         let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
         let mut sender = courier(0, 0, None);
-        sender.pass_on(fountain(1, &bytes), &[]);
+        sender.pass_on(fountain(1, &bytes));
         assert!(pieces(&mut sender, &keys(0), false).is_empty());
         let mut frames = pieces(&mut sender, &keys(0), true);
         frames.shuffle(&mut rng);
@@ -66,11 +66,11 @@ fn any_pieces_of_about_its_length_give_an_announcement_back() {
 #[test]
 fn a_station_on_old_keys_hears_of_the_epoch_in_force_and_not_of_the_next() {
     let mut sender = courier(0, 2, fountain(2, b"second"));
-    sender.pass_on(fountain(3, b"third"), &[]);
+    sender.pass_on(fountain(3, b"third"));
     let frames = pieces(&mut sender, &keys(2), true);
     let mut late = courier(1, 0, None);
     assert_eq!(gather(&mut late, &keys(0), &frames).unwrap().0, b"second");
-    late.pass_on(fountain(2, b"second"), &[]);
+    late.pass_on(fountain(2, b"second"));
     assert_eq!(gather(&mut late, &keys(0), &frames), None);
     let mut changed_over = courier(1, 2, None);
     assert_eq!(
@@ -84,7 +84,7 @@ fn what_the_lasting_key_opens_depends_on_nothing_that_a_station_holds() {
     let mut sender = courier(0, 2, fountain(2, b"second"));
     let public = pieces(&mut sender, &keys(2), false);
     assert!(!public.is_empty());
-    sender.pass_on(fountain(3, b"third"), &[]);
+    sender.pass_on(fountain(3, b"third"));
     let mut all = pieces(&mut sender, &keys(2), true);
     all.retain(|(slot, _)| public.binary_search_by_key(slot, |it| it.0).is_ok());
     assert!(all == public);
@@ -127,10 +127,10 @@ fn an_announcement_spreads_with_its_own_roll_until_another_takes_its_place() {
         gather(to, &keys(0), &frames).map(|it| it.0)
     };
     for (serial, bytes) in [(2, &b"first"[..]), (1, b"rival")] {
-        couriers[0].pass_on(fountain(serial, bytes), &[]);
+        couriers[0].pass_on(fountain(serial, bytes));
         couriers[0].answer_roll();
         assert_eq!(pass(&mut couriers).unwrap(), bytes);
-        couriers[1].pass_on(fountain(serial, bytes), &[]);
+        couriers[1].pass_on(fountain(serial, bytes));
         assert_eq!(couriers[1].has_answered(0), Some(false));
         assert_eq!(pass(&mut couriers), None);
         let answered = (0..800).filter(|&id| couriers[1].has_answered(id).unwrap());
@@ -141,7 +141,7 @@ fn an_announcement_spreads_with_its_own_roll_until_another_takes_its_place() {
         couriers.reverse();
         assert_eq!(couriers[0].has_answered(799), Some(true));
     }
-    couriers.iter_mut().for_each(|it| it.pass_on(None, &[]));
+    couriers.iter_mut().for_each(|it| it.pass_on(None));
     assert_eq!(pass(&mut couriers), None);
 }
 
@@ -149,7 +149,7 @@ fn an_announcement_spreads_with_its_own_roll_until_another_takes_its_place() {
 fn pieces_go_on_before_they_are_checked_and_false_ones_hold_up_no_checked_ones() {
     let frames_of = |id, bytes: &[u8]| {
         let mut sender = courier(id, 0, None);
-        sender.pass_on(fountain(1, bytes), &[]);
+        sender.pass_on(fountain(1, bytes));
         pieces(&mut sender, &keys(0), true)
     };
     let passed_on = |frames: &[(Slot, Vec<u8>)]| {

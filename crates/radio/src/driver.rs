@@ -279,10 +279,7 @@ impl Session {
                     if replace(&mut self.is_shut_out, host.is_shut_out()) != self.is_shut_out {
                         wire::encode(&FromStation::ShutOut(self.is_shut_out), output);
                     }
-                    let epoch = host.hardware().epoch;
-                    if replace(&mut self.hello.hardware.epoch, epoch) != epoch {
-                        wire::encode(&FromStation::Epoch(epoch), output);
-                    }
+                    self.tell_epoch(host, output);
                 }
                 _ if self.state != LinkState::Attached => {
                     return Err(broken(WireError::Invalid("a message before the time")));
@@ -315,6 +312,11 @@ impl Session {
                 }
                 ToStation::AskDone => {
                     host.settle();
+                    // A search has found another timetable. The clock must wait until the radio is tuned to that.
+                    if self.is_between_runs && self.tell_epoch(host, output) {
+                        self.may_retune = true;
+                        break;
+                    }
                     self.confirm(output);
                 }
                 ToStation::Ping => self.confirm(output),
@@ -331,6 +333,16 @@ impl Session {
             used += length;
         }
         Ok(used)
+    }
+
+    /// Returns whether it is a new one.
+    fn tell_epoch(&mut self, host: &dyn Host, output: &mut Vec<u8>) -> bool {
+        let epoch = host.hardware().epoch;
+        let is_new = replace(&mut self.hello.hardware.epoch, epoch) != epoch;
+        if is_new {
+            wire::encode(&FromStation::Epoch(epoch), output);
+        }
+        is_new
     }
 
     fn overhear(&mut self, block: u64, plan: Option<Plan>) {

@@ -115,8 +115,8 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
-    """One that missed the commit of an epoch catches up from the beacon of its next whole run. If the runs
-    have moved, it must first search for them."""
+    """With no fence, one that missed the commit of an epoch catches up from the beacon of its next whole run.
+    If the runs have moved, it must first search for them."""
     machine, later = fault.get("machine"), range(math.ceil(fault["until"]), run)
 
     def is_behind(change: Line) -> bool:
@@ -126,7 +126,7 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
         was_away = any(fault["at"] < at <= fault["until"] for at in (it["decided"], it["began"]))
         return was_away or (fault["at"] < it["decided"] < fault["until"] + 1 and is_behind(it))
 
-    if not (missed := list(filter(has_missed, record.changes))):
+    if record.relays or not (missed := list(filter(has_missed, record.changes))):
         return False
     whole = sum(is_whole(record, machine, it) for it in later if not record.rests_in(it))
     has_moved = any(it["kind"] not in KEEP_TIMETABLE for it in missed)

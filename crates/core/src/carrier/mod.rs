@@ -101,6 +101,17 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// A block begins at `slot`, before the cutoff slot.
     fn advance(&mut self, slot: Slot);
 
+    /// Whether the run's proposal has no rover's entry, and changes neither the epoch nor the voters. No rover
+    /// tells such a run, so a fence that has lost its disks need not find it again.
+    fn is_idle(&self) -> bool {
+        false
+    }
+
+    /// Whether the station may enter the run under way, and has said and heard nothing under its keys.
+    fn is_untouched(&self) -> bool {
+        false
+    }
+
     /// Whether a rover has yet to enter, and still may.
     fn takes_own_entry(&self) -> bool;
 

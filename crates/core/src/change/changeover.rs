@@ -159,10 +159,9 @@ impl Changeover {
         Ok((!self.pending().is_some_and(is_held)).then_some(source))
     }
 
-    /// Says which epoch is pending, and what of it to pass on: its announcement, `whole` and
-    /// [`abridged`](crate::abridge) by the one in force, or nothing if it went by hand.
-    /// A commit stands, though the disk has lost it.
-    pub fn hold(&mut self, mut pending: Option<Pending>, whole: &[u8], abridged: &[u8]) {
+    /// Says which epoch is pending, and what of it to pass on: its announcement, [`abridged`](crate::abridge)
+    /// by the one in force, or nothing if it went by hand. A commit stands, though the disk has lost it.
+    pub fn hold(&mut self, mut pending: Option<Pending>, abridged: &[u8]) {
         let standing = pending.as_ref().map(|it| it.standing);
         match (&self.holdings.pending, &mut pending) {
             (Some(old), Some(new)) if old.epoch == new.epoch => new.standing = old.standing,
@@ -180,8 +179,7 @@ impl Changeover {
         }
         if let Some(courier) = &mut self.courier {
             let next = (pending.as_ref()).and_then(|it| Fountain::new(it.epoch.serial, abridged));
-            let sends_beacons = self.fleet.index_of(self.id).is_some();
-            courier.pass_on(next, if sends_beacons { whole } else { &[] });
+            courier.pass_on(next);
             if pending.as_ref().is_some_and(|it| it.has_keys) {
                 courier.answer_roll();
             }
@@ -196,9 +194,8 @@ impl Changeover {
     /// Acts on what the `node` has heard so far, and gives it the command to carry.
     pub fn follow(&mut self, node: &mut Node) {
         self.holdings.named = node.named();
-        let is_between_runs = self.is_between_runs(node);
-        let is_sighted =
-            is_between_runs && self.courier.as_mut().is_some_and(Courier::take_sighting);
+        let may_switch = self.may_switch(node);
+        let is_sighted = may_switch && self.courier.as_mut().is_some_and(Courier::take_sighting);
         if let Some(Pending {
             epoch,
             standing: Standing::Offered,
@@ -206,15 +203,21 @@ impl Changeover {
         }) = self.pending()
             && self.is_committed(epoch, is_sighted, node)
         {
-            let is_late = epoch.first_run <= node.keys().run() && !is_between_runs;
+            // It plays to its end the run that commits an overdue epoch.
+            let run = Some(node.keys().run()).filter(|_| !self.is_between_runs(node));
+            let deciding = node
+                .decided()
+                .map(|it| it.run)
+                .filter(|&it| Some(it) == run);
+            let stays = deciding.filter(|&it| epoch.first_run <= it);
             self.commit();
-            self.stays_through = self.stays_through.max(is_late.then(|| node.keys().run()));
+            self.stays_through = self.stays_through.max(stays);
         }
         let is_committed = self.passes_on_a_commit();
         let Some(courier) = &mut self.courier else {
             return;
         };
-        if is_between_runs && courier.has_heard_own_beacon() {
+        if may_switch && courier.has_heard_own_beacon() {
             self.awaits_epoch = false;
         }
         let Some(pending) = self
@@ -242,15 +245,12 @@ impl Changeover {
                 || self.is_handed && !courier.is_spread(),
         }));
         courier.note_delivery(node.was_delivered(turn, bytes));
-        if is_committed && epoch.first_run <= node.keys().run() + self.fleet.rest() {
-            courier.put_next_in_beacon();
-        }
     }
 
     /// Notes how the run went whose deadline the `node` has just passed.
     pub fn end_run(&mut self, node: &Node) {
         let (run, report) = (node.keys().run(), node.last_report());
-        self.contact.end_run(&self.fleet, self.id, run, report);
+        self.contact.end_run(&self.fleet, self.id, node);
         self.was_told = false;
         let blob = self.blob.get(usize::from(!self.passes_on_a_commit())..);
         let holders = node.holders(blob.unwrap_or_default());
@@ -270,11 +270,13 @@ impl Changeover {
         }
     }
 
-    /// The announcements that have arrived. One from a beacon waits for the deadline, so that no station
-    /// changes its schedule in mid-run.
+    /// The announcements that have arrived. One from a beacon waits while the station takes part in a run.
     pub fn take_heard(&mut self, node: &mut Node) -> Vec<Heard> {
-        let is_over = self.is_between_runs(node);
-        let pieces = self.courier.as_mut().and_then(|it| it.take_pieces(is_over));
+        let (is_over, may_switch) = (self.is_between_runs(node), self.may_switch(node));
+        let pieces = self
+            .courier
+            .as_mut()
+            .and_then(|it| it.take_pieces(may_switch));
         let whole = is_over.then(|| node.take_announcements());
         self.was_told |= whole
             .iter()
@@ -308,9 +310,13 @@ impl Changeover {
         is_news
     }
 
-    /// Whether to listen for another epoch's beacon until the next run. New hardware does until its first.
+    /// Whether to listen for another epoch's beacon until the next run. New hardware does until its first, and
+    /// so does a station that has missed the decision on a command.
     pub fn searches(&self) -> bool {
-        self.contact.searches() || self.awaits_epoch && self.contact.last_ended.is_none()
+        let is_in_doubt = self.named().is_some() && self.committed().is_none();
+        self.contact.searches()
+            || is_in_doubt
+            || self.awaits_epoch && self.contact.last_ended.is_none()
     }
 
     /// Whether the station is to change over, so as to play `run` in the pending epoch.
@@ -355,11 +361,17 @@ impl Changeover {
     /// believes what it `is_told`. The beacon's key outlasts a theft, so this keeps a thief from splitting a fleet.
     fn is_committed(&self, epoch: &Successor, is_told: bool, node: &Node) -> bool {
         let last = node.decided().filter(|it| it.epoch == self.fleet.epoch());
-        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() > node.keys().run())
+        let open_run = node.keys().run() + Run::from(self.is_between_runs(node));
+        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() >= open_run)
             && epoch.ancestors.end_in(self.holdings.in_force);
         last.and_then(|it| it.command)
             .is_some_and(|it| it.serial == epoch.serial)
             || is_told && !knows_better
+    }
+
+    /// Whether it can change over with no break in its schedule.
+    fn may_switch(&self, node: &Node) -> bool {
+        self.is_between_runs(node) || node.may_start_over()
     }
 
     fn is_between_runs(&self, node: &Node) -> bool {

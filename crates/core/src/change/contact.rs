@@ -1,6 +1,6 @@
 //! When a station searches for a later epoch's beacon, and whether it has others to tell of one.
 
-use crate::{Fleet, Run, RunReport, Stall, StationId};
+use crate::{Fleet, Node, Run, RunReport, Stall, StationId};
 
 /// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks. So it makes
 /// 18 in 101 runs, five or six apart. As 101 is prime, they cannot keep missing a fleet that rests.
@@ -24,11 +24,16 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    /// Notes the deadline of `run` at station `id`, with its last `report`.
-    pub fn end_run(&mut self, fleet: &Fleet, id: StationId, run: Run, report: Option<&RunReport>) {
-        let before = self.last_ended.replace(run);
-        // The first deadline that it sees may be of a run from before its start, or before its epoch.
-        if before == Some(run) || before.is_none() && report.is_none() || !fleet.plays(run) {
+    /// Notes the deadline that the `node` of station `id` has just passed.
+    pub fn end_run(&mut self, fleet: &Fleet, id: StationId, node: &Node) {
+        let run = node.keys().run();
+        let (before, played) = (self.last_ended.replace(run), run - run % fleet.rest());
+        let report = node.last_report().filter(|it| it.run == played);
+        // That run may be from before its epoch, or an earlier start may have played it.
+        if before.is_some_and(|it| (played..=run).contains(&it))
+            || played < fleet.link().start.run
+            || report.is_none() && node.heard_run() >= Some(played)
+        {
             return;
         }
         let near = report.and_then(|it| Near::of(fleet, id, it));

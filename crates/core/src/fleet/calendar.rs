@@ -18,7 +18,7 @@ pub struct Calendar {
     pub shift_ns: i64,
     #[serde(default)]
     run_ns: u64,
-    /// Where a run on a fence transmits, before its vote and after. Releases up to 0.5.0 kept none.
+    /// Where a run on a fence transmits after its beacon: before its vote, and after. Releases up to 0.5.0 kept none.
     #[serde(default)]
     air: Option<[Span; 2]>,
 }
@@ -41,13 +41,20 @@ impl Calendar {
         }
     }
 
-    /// This calendar, moved by whole periods so that each run is the first to start once the run before
-    /// has ended in `other`, which has the same period.
-    pub fn in_turn_with(self, other: &Calendar) -> Self {
-        let period_ns = self.period_ns as i64;
-        let earliest = other.shift_ns - period_ns + other.run_ns as i64;
-        let shift_ns = earliest + (self.shift_ns - earliest).rem_euclid(period_ns);
-        Calendar { shift_ns, ..self }
+    /// This calendar, brought forward just until none of its runs ever overlaps one of the `others`. None unless
+    /// half of a period is then left between the end of each of their runs and the start of its next.
+    pub fn ahead_of(self, others: &[Calendar]) -> Option<Self> {
+        let reversed = |it: &Calendar| Calendar {
+            shift_ns: -it.shift_ns - it.run_ns as i64,
+            ..*it
+        };
+        let ahead = reversed(&self).clear_of(&Vec::from_iter(others.iter().map(reversed)))?;
+        let ahead = reversed(&ahead);
+        let lead_ns = self.shift_ns.abs_diff(ahead.shift_ns);
+        (others
+            .iter()
+            .all(|it| lead_ns + it.run_ns <= self.period_ns / 2))
+        .then_some(ahead)
     }
 
     /// This calendar, put off just until none of its runs ever overlaps one of the `others`. None if
@@ -58,7 +65,7 @@ impl Calendar {
 
     /// The same, except that each may transmit in another's silences.
     pub fn interleaved_with(self, others: &[Calendar]) -> Option<Self> {
-        self.clear_in(others, |it| it.air.unwrap_or(it.whole_run()))
+        self.clear_in(others, |it| it.on_air().unwrap_or(it.whole_run()))
     }
 
     /// Whether this calendar never transmits while `other` does.
@@ -66,12 +73,21 @@ impl Calendar {
         self.interleaved_with(&[*other]) == Some(*self)
     }
 
-    fn whole_run(&self) -> [Span; 2] {
+    fn whole_run(&self) -> [Span; 3] {
         let (start_ns, ns) = (0, self.run_ns);
-        [Span { start_ns, ns }; 2]
+        [Span { start_ns, ns }; 3]
     }
 
-    fn clear_in(self, others: &[Calendar], spans: impl Fn(&Self) -> [Span; 2]) -> Option<Self> {
+    /// The beacon is not stored. The silences around it are as long as the last, and the first has a quarter of that.
+    fn on_air(&self) -> Option<[Span; 3]> {
+        let [before, after] = self.air?;
+        let save_ns = self.run_ns.saturating_sub(after.start_ns + after.ns);
+        let (start_ns, ns) = (save_ns / 4, before.start_ns.saturating_sub(save_ns));
+        let beacon = Some(Span { start_ns, ns }).filter(|_| ns > 0);
+        Some([beacon.unwrap_or(before), before, after])
+    }
+
+    fn clear_in(self, others: &[Calendar], spans: impl Fn(&Self) -> [Span; 3]) -> Option<Self> {
         let theirs = others
             .iter()
             .flat_map(|it| spans(it).map(|span| (it, span)));
@@ -105,7 +121,7 @@ fn air_of(timing: &Timing) -> Vec<Span> {
     for phase in timing.phases() {
         let (start_ns, ns) = (now_ns, phase.ns());
         match air.last_mut() {
-            _ if phase.kind == PhaseKind::Silence => {}
+            _ if matches!(phase.kind, PhaseKind::Silence | PhaseKind::Beacon) => {}
             Some(last) if last.start_ns + last.ns == start_ns => last.ns += ns,
             _ => air.push(Span { start_ns, ns }),
         }
@@ -122,7 +138,7 @@ mod tests {
 
     fn sound_together(a: &Calendar, b: &Calendar) -> bool {
         let parts = |it: Calendar| {
-            it.air.unwrap().map(|span| Calendar {
+            it.on_air().unwrap().map(|span| Calendar {
                 shift_ns: it.shift_ns + span.start_ns as i64,
                 run_ns: span.ns,
                 ..it

@@ -203,9 +203,10 @@ fn choices(save_ms: u64, fence: Option<FenceChoices>) -> Choices {
     }
 }
 
+/// The two silences around the beacon are one.
 fn saves(timetable: &Timetable) -> u64 {
     let blocks = timetable.blocks().iter();
-    blocks.filter(|it| it.stage == PhaseKind::Silence).count() as u64
+    blocks.filter(|it| it.stage == PhaseKind::Silence).count() as u64 - 1
 }
 
 /// Lengthens the radio's frames until they will do, so that a refusal can say what is needed.

@@ -77,24 +77,28 @@ impl Timing {
     }
 
     fn fenced(class: &Class, timetable: &Timetable, save_ms: u64) -> Self {
-        let phases = Vec::from_iter(timetable.with_window_blocks().map(|it| {
-            let (slots, len) = (it.slots as Slot, it.frame_len());
-            let (block_slots, frame_len, slot_ns) = match it.stage {
-                PhaseKind::Silence => (1, 0, save_ms * 1_000_000),
-                _ => (
-                    slots + class.radio.turnaround_slots - 1,
-                    len,
-                    class.radio.slot_ns(len),
-                ),
-            };
-            Phase {
-                kind: it.stage,
-                blocks: 1,
-                block_slots,
-                frame_len,
-                slot_ns,
-            }
-        }));
+        let phases = Vec::from_iter(timetable.with_window_blocks().enumerate().map(
+            |(place, it)| {
+                let (slots, len) = (it.slots as Slot, it.frame_len());
+                // The beacon parts the first save's time in two.
+                let quarters = if place < 3 { 1 + place as u64 } else { 4 };
+                let (block_slots, frame_len, slot_ns) = match it.stage {
+                    PhaseKind::Silence => (1, 0, save_ms * 250_000 * quarters),
+                    _ => (
+                        slots + class.radio.turnaround_slots - 1,
+                        len,
+                        class.radio.slot_ns(len),
+                    ),
+                };
+                Phase {
+                    kind: it.stage,
+                    blocks: 1,
+                    block_slots,
+                    frame_len,
+                    slot_ns,
+                }
+            },
+        ));
         let on_air = || phases.iter().filter(|it| it.frame_len > 0);
         let slots_per_run: Slot = phases.iter().map(Phase::slots).sum();
         let last = timetable
@@ -248,6 +252,12 @@ impl Timing {
         };
         let longest = (0..blocks.len()).filter(invites).filter_map(lasts_ns).max();
         longest.unwrap_or(0) as f64 / 1e9
+    }
+
+    /// That of the run before the one of `time`.
+    pub(crate) fn deadline_before(&self, time: Time) -> Time {
+        let (run, slot) = (time.next_run().checked_sub(2), self.slots_per_run);
+        run.map_or(Time::BeforeFirstRun, |run| Time::At { run, slot })
     }
 
     /// The first run whose outcome is not decided by `time`.

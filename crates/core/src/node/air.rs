@@ -4,10 +4,12 @@ use alloc::vec::Vec;
 
 use super::Node;
 use crate::basics::IS_SMALL;
+use crate::fence::timetable::Stage;
 use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
 use crate::storage::store::encode;
-use crate::{Fleet, Place, Plan, Record, StationId, Store, Time};
+use crate::storage::voter::Votes;
+use crate::{Fleet, Place, Plan, Record, Run, Slot, StationId, Store, Time};
 
 /// Link estimates, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], LinkEstimates);
@@ -79,6 +81,21 @@ impl Node {
         end().unwrap_or(time)
     }
 
+    /// Keeps a fixed station off the air in a `run` whose beacon it has missed, if it was `last_seen` before the
+    /// end of the decision before. Its keys may be old. It does so whether or not a change is under way, or its
+    /// silence would show that.
+    pub(super) fn sit_out_if_unsure(&mut self, run: Run, slot: Slot, last_seen: Option<Time>) {
+        let decided = || {
+            let timetable = self.fleet.timetable().filter(|_| slot > 0)?;
+            self.fleet.index_of(self.id)?;
+            let slot = timetable.blocks()[timetable.last(Stage::Decision) + 1].first_slot;
+            (run.checked_sub(self.fleet.rest())).map(|run| Time::At { run, slot })
+        };
+        let slot = self.fleet.timing().cutoff_slot;
+        let until = (last_seen < decided()).then_some(Time::At { run, slot });
+        self.held_off_until = self.held_off_until.max(until);
+    }
+
     pub(super) fn is_held_off(&self) -> bool {
         self.now < self.held_off_until
     }
@@ -103,47 +120,57 @@ impl Node {
     }
 
     /// Takes a `copy` of [`Record::LinkEstimates`] after a start, unless it is damaged or the store had later ones.
-    /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
+    /// The driver keeps that apart from the store, since posts would hear the steps of power start again. It also
+    /// shows which votes the store lacks.
     pub fn recall_link_estimates(&mut self, copy: &[u8]) {
         let stored_at = self.measured().and_then(|it| it.1.stored_at);
-        if let Some(measured) = read_link_estimates(copy)
-            && stored_at < measured.1.stored_at
-        {
-            self.take_measured(Some(measured));
+        if let Some((measured, votes)) = read_link_estimates(copy) {
+            self.recall_votes(votes, measured.1.stored_at);
+            self.take_measured(Some(measured).filter(|it| stored_at < it.1.stored_at));
         }
     }
 
     /// Link estimates that cannot be read are measured again. A microcontroller has no room for their reader.
     pub(super) fn load_link_estimates(&mut self, store: &dyn Store) {
         if !IS_SMALL && let Ok(Some(bytes)) = store.get(Record::LinkEstimates) {
-            self.take_measured(read_link_estimates(&bytes));
+            self.take_measured(read_link_estimates(&bytes).map(|it| it.0));
         }
     }
 
     pub(super) fn save_link_estimates(&mut self) {
         if let Some(measured) = self.measured() {
-            self.account.saver.save_record(encode(
-                Record::LinkEstimates,
-                &(&measured, self.now, measured.1.away_m, &measured.1.astray),
-            ));
+            let (away_m, astray) = (measured.1.away_m, &measured.1.astray);
+            let all = (
+                &measured,
+                self.now,
+                away_m,
+                astray,
+                self.account.voter.votes,
+            );
+            (self.account.saver).save_record(encode(Record::LinkEstimates, &all));
         }
     }
 }
 
-/// Earlier releases saved no paths that are astray, and the earliest no time.
-fn read_link_estimates(bytes: &[u8]) -> Option<Measured> {
+/// Earlier releases saved no votes, or no paths that are astray, and the earliest no time.
+fn read_link_estimates(bytes: &[u8]) -> Option<(Measured, Votes)> {
     let record = Record::LinkEstimates;
     let dated = || (record.decode(bytes)).or_else(|_| record.decode(bytes).map(|it| (it, None)));
-    let read =
-        (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())));
-    let mut measured: Measured;
+    let placed = || {
+        (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())))
+    };
+    let read = (record.decode(bytes)).or_else(|_| placed().map(|it| (it, Votes::default())));
+    let (mut measured, votes): (Measured, _);
     (
-        measured,
-        measured.1.stored_at,
-        measured.1.away_m,
-        measured.1.astray,
+        (
+            measured,
+            measured.1.stored_at,
+            measured.1.away_m,
+            measured.1.astray,
+        ),
+        votes,
     ) = read.ok()?;
-    Some(measured)
+    Some((measured, votes))
 }
 
 pub(super) fn post(fleet: &Fleet, id: StationId) -> Option<[u8; 32]> {

@@ -128,6 +128,11 @@ impl Node {
         self.lose_time();
     }
 
+    /// Whether it would still take part in the run under way if it [went on](Self::succeed) in another epoch now.
+    pub(crate) fn may_start_over(&self) -> bool {
+        self.active().is_some_and(|it| it.is_untouched())
+    }
+
     /// Goes on in the epoch of `next`, with its `keys` and a fresh `salt`. It stays the same node,
     /// so a write may be under way or failing, and no recovery follows. After an error it is still
     /// in the old epoch.
@@ -137,12 +142,15 @@ impl Node {
         (keys, salt): (Keys, u64),
         recent: Recent,
     ) -> Result<(), StoreError> {
-        // An epoch that arrives late ends the run under way.
+        // An epoch that arrives late ends the run under way, unless the station can still play that in it.
+        if self.may_start_over() {
+            (self.playing, self.starts_over) = (None, true);
+            self.endorsed.close(None, &mut self.account.saver);
+        }
         self.close();
         self.account.succeed(next.clone(), salt)?;
         let measured = self.measured();
-        let replica =
-            (self.account.voter.unheld.take()).or_else(|| self.carrier.as_ref()?.replica());
+        let replica = self.carrier.as_ref().and_then(|it| it.replica());
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
             let slot = if self.is_over(run) { slots } else { 0 };
@@ -163,7 +171,7 @@ impl Node {
             held_off_until,
             account: _,
             playing: _,
-            stood_in: _,
+            starts_over: _,
             proposal_saved: _,
             is_save_due: _,
             worked: _,
@@ -256,7 +264,7 @@ impl Node {
             ended_before_boot,
             unpublished,
             held_off_until,
-            stood_in,
+            starts_over,
             // These are as good as new.
             keys: _,
             salt: _,
@@ -279,7 +287,7 @@ impl Node {
             events: _,
         } = self;
         account.go_back(time);
-        (*held_off_until, *stood_in) = (None, None);
+        (*held_off_until, *starts_over) = (None, false);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

@@ -72,8 +72,8 @@ pub struct Node {
     discards: crate::Discards,
     /// The run that the carrier is in.
     playing: Option<Run>,
-    /// The last that a standby carrier has played for it.
-    stood_in: Option<Run>,
+    /// Whether it has left the run of `now` untouched, to begin that again in another epoch.
+    starts_over: bool,
     /// When this start may go on the air, once it has read a clock.
     held_off_until: Option<Time>,
     /// The last run whose proposal has gone to the disk.
@@ -145,7 +145,7 @@ impl Node {
             now: None,
             in_step: false,
             playing: None,
-            stood_in: None,
+            starts_over: false,
             held_off_until: None,
             proposal_saved: None,
             is_save_due: false,
@@ -228,7 +228,10 @@ impl Node {
         if self.held_off_until.is_none() {
             self.held_off_until = Some(self.end_of_earlier_pledge(time));
         }
-        let before = self.now.replace(time);
+        let mut before = self.now.replace(time);
+        if core::mem::take(&mut self.starts_over) {
+            before = before.map(|it| self.fleet.timing().deadline_before(it));
+        }
         if before.is_none() {
             self.account.wake(time);
         }
@@ -346,7 +349,8 @@ impl Node {
         for &(run, _) in &saved.cargo.learned {
             (self.events).extend(self.is_over(run).then_some(Event::Learned(run)));
         }
-        self.account.voter.voted = self.account.voter.voted.max(saved.cargo.vote);
+        let last_vote = &mut self.account.voter.votes.last;
+        *last_vote = saved.cargo.vote.max(*last_vote);
         if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
             && saved.cargo.vote == Some(run)
         {

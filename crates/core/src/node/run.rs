@@ -12,6 +12,7 @@ use crate::{Decision, Record, Run, Slot, Time};
 
 impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
+        self.sit_out_if_unsure(run, slot, before.or(self.saved_at()));
         self.close();
         self.note_rest();
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
@@ -45,9 +46,6 @@ impl Node {
             // New hardware seeks all that its id has missed, which only its row can tell.
             let last_counted = log.gaps.last().and_then(|it| it.row.run);
             last_counted.inspect(|&it| carrier.seek_from(it + 1));
-            if let Some(it) = (self.account.voter.unheld).take_if(|_| Some(run) > self.stood_in) {
-                carrier.hold_replica(&it);
-            }
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.
@@ -66,8 +64,7 @@ impl Node {
 
     /// Enters the station, and saves the run's proposal, as each falls due.
     pub(super) fn take_part(&mut self) {
-        let playing = self.playing.filter(|_| self.playing > self.stood_in);
-        let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
+        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing) else {
             return;
         };
         let (calendar, account) = (&self.fleet.link().start, &mut self.account);
@@ -94,7 +91,12 @@ impl Node {
             self.save_proposal();
         }
         self.last_header = self.proposal_header().or(self.last_header);
-        let is_kept = !self.lacks_named_command();
+        let is_cut_short = self.worked.take_if(|it| it.is_cut_short).is_some();
+        let is_idle = self.active().is_some_and(|it| it.is_idle());
+        if let Some(run) = self.playing.filter(|_| self.proposal_saved == self.playing) {
+            self.account.voter.note_vote(run, is_idle);
+        }
+        let is_kept = !self.lacks_named_command() && !is_cut_short && !is_idle;
         let settled = self.playing.filter(|_| is_kept).and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
@@ -105,10 +107,11 @@ impl Node {
         );
         let heard_copy = carrier.has_foreign_own_entry();
         let heard = carrier.letters(self.account.committed);
-        let has_held = proposal.is_some() || is_kept && carrier.sealed_header().is_some();
+        let has_held =
+            proposal.is_some() || (is_kept || is_idle) && carrier.sealed_header().is_some();
         let endorsed = (!has_held && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
-        if has_held && Some(run) > self.stood_in {
+        if has_held {
             (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
         }
         carrier.end_run();
@@ -160,7 +163,7 @@ impl Node {
             return;
         }
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
-        let has_failed = has_failed && header.is_some_and(|it| !it.is_void());
+        let has_failed = has_failed && header.is_some_and(|it| !it.is_void()) || is_cut_short;
         (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
         let report = self.carrier.as_ref().and_then(|it| it.last_report());
         if !report.is_some_and(|it| it.run == run && it.was_alone()) {

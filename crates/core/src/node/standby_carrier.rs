@@ -1,7 +1,4 @@
-//! Plays a fixed station's part while its node cannot.
-//!
-//! A parked rover waits for its algorithm, whose time depends on the inputs, and a new epoch waits for
-//! the disk. The air must show neither.
+//! Plays a fixed station's part while its node waits for the disk to begin a new epoch. The air must not show that.
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -10,19 +7,14 @@ use super::Node;
 use super::air::{Measured, post};
 use super::carriers::carrier_of;
 use crate::carrier::Carrier;
-use crate::{Fleet, Keys, Place, Plan, Record, Run, Slot};
+use crate::{Fleet, Keys, Place, Plan, Slot};
 
-/// A station's carrier with no rover's part. In the node's own epoch it [votes](Node::vote_through).
+/// A station's carrier with no rover's part, and no vote.
 pub struct StandbyCarrier {
     fleet: Arc<Fleet>,
     post: [u8; 32],
     carrier: Box<dyn Carrier>,
     salt: u64,
-    /// The run that it is in.
-    run: Option<Run>,
-    /// Whether it has all that the station has voted for, and may enter that run.
-    has_replica: bool,
-    may_enter: bool,
 }
 
 impl Node {
@@ -37,52 +29,15 @@ impl Node {
             last.end_run();
             carrier.hold_link_estimates(last.link_estimates()?.clone());
         }
-        let newest =
-            (self.account.voter.unheld.clone()).or_else(|| self.carrier.as_ref()?.replica());
-        let has_replica = newest.is_none_or(|it| carrier.hold_replica(&it).is_some());
+        if let Some(replica) = self.carrier.as_ref()?.replica() {
+            carrier.hold_replica(&replica);
+        }
         Some(StandbyCarrier {
             fleet,
             post: own,
             carrier,
             salt,
-            run: None,
-            has_replica,
-            may_enter: false,
         })
-    }
-
-    /// Enters a `standby` carrier, saves its proposal and casts its vote, as each falls due. Call it after each of its
-    /// advances. The node takes no part in that run if it comes to it later.
-    pub fn vote_through(&mut self, standby: &mut StandbyCarrier) {
-        let is_own = standby.has_replica && Arc::ptr_eq(&standby.fleet, &self.fleet);
-        let Some(run) = standby.run.filter(|_| is_own) else {
-            return;
-        };
-        let (link, account, carrier) = (self.fleet.link(), &mut self.account, &mut standby.carrier);
-        if self.stood_in.replace(run) != Some(run) {
-            standby.may_enter = self
-                .endorsed
-                .try_leave_open(run, &link.start, &mut account.saver);
-        }
-        if standby.may_enter
-            && carrier.takes_voters_entry()
-            && !account.saver.holds_up(Record::Endorsed)
-        {
-            carrier.enter_as_voter(account.voter.disk(link, run));
-        }
-        // It holds no command.
-        let is_due = carrier
-            .sealed_header()
-            .is_some_and(|it| it.command.is_none());
-        if account.voter.voted == Some(run) {
-            carrier.cast_vote();
-        } else if let Some(replica) = (is_due && account.voter.newest < Some(run))
-            .then(|| carrier.replica())
-            .flatten()
-        {
-            account.save_replica(run, replica.clone());
-            account.voter.unheld = Some(replica);
-        }
     }
 }
 
@@ -90,7 +45,6 @@ impl StandbyCarrier {
     /// Begins the run that `keys` are at, in which the station has transmitted nothing.
     pub fn start_run(&mut self, keys: &Keys) {
         self.carrier.start_run(keys, false);
-        self.run = Some(keys.run());
     }
 
     /// A block of that run begins at `slot`, before its cutoff slot.

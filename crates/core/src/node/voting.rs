@@ -4,7 +4,7 @@ use super::Node;
 use crate::chain::Disk;
 use crate::snapshot::claim::OWNED_LATELY;
 use crate::snapshot::count;
-use crate::storage::voter::{Loss, Voter};
+use crate::storage::voter::{Loss, Voter, Votes};
 use crate::{Store, StoreError, Time};
 
 impl Node {
@@ -34,7 +34,7 @@ impl Node {
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
     pub(super) fn save_proposal(&mut self) {
         let is_due = self.proposal_saved != self.playing && !self.lacks_named_command();
-        let playing = (self.playing).filter(|_| is_due && self.playing > self.stood_in);
+        let playing = self.playing.filter(|_| is_due);
         let Some((carrier, run)) = self.carrier.as_deref().zip(playing) else {
             return;
         };
@@ -74,13 +74,23 @@ impl Node {
             self.last_header = carrier?.hold_replica(it);
             self.last_header
         })?;
+        self.note_loss();
+        Ok(())
+    }
+
+    /// Takes the `votes` that an earlier start has `noted_at` that time.
+    pub(super) fn recall_votes(&mut self, votes: Votes, noted_at: Option<Time>) {
+        let (until, slot) = (self.latest_vote(), self.fleet.timing().cutoff_slot);
+        let run = until.1 - 1;
+        (self.account.voter).recall(votes, noted_at >= Some(Time::At { run, slot }), until);
+        self.note_loss();
+    }
+
+    fn note_loss(&mut self) {
         if self.fleet.index_of(self.id).is_some() {
             let replica = self.carrier.as_ref().and_then(|it| it.replica());
-            self.account
-                .voter
-                .note_loss(replica, &mut self.account.saver);
+            (self.account.voter).note_loss(replica, &mut self.account.saver);
         }
-        Ok(())
     }
 
     /// Gives a new carrier the `replica` of the last.

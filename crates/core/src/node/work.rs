@@ -20,6 +20,17 @@ pub struct Work {
 pub struct Worked {
     proposal: Option<Arc<Proposal>>,
     settled: Option<Settled>,
+    pub(super) is_cut_short: bool,
+}
+
+impl Worked {
+    /// Stands for work that the driver waits for no longer. The rover aborts the run, and may learn its result later.
+    pub fn cut_short() -> Self {
+        Worked {
+            is_cut_short: true,
+            ..Worked::default()
+        }
+    }
 }
 
 /// What a proposal leaves.
@@ -49,8 +60,11 @@ impl Work {
         if settled.is_none() && self.fleet.is_rover(self.id) {
             self.snapshot.rehearse(&self.fleet);
         }
-        let proposal = self.proposal;
-        Worked { proposal, settled }
+        Worked {
+            proposal: self.proposal,
+            settled,
+            is_cut_short: false,
+        }
     }
 
     fn memos(&self, run: Run, decision: &Decision) -> Values {

@@ -4,8 +4,7 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals. There is one exception: a fence that has committed the next epoch puts
-//! that in the last beacon before it, or a station would catch up with each epoch only as it ends.
+//! bears on the frames that it seals.
 
 mod abridge;
 pub(crate) mod ancestors;
@@ -59,8 +58,6 @@ pub struct Courier {
 /// The announcement that the station passes on.
 struct Next {
     fountain: Fountain,
-    /// Unabridged, until it is put in the beacon. Empty at a station that sends none.
-    whole: Vec<u8>,
     roll: Roll,
     /// Whether a relay has been heard to deliver it, or another station to have it or be in its epoch.
     is_spread: bool,
@@ -138,25 +135,17 @@ impl Courier {
         }
     }
 
-    /// Passes on the `next` epoch's announcement from now on, and no other. A beacon would need it `whole`.
-    pub fn pass_on(&mut self, next: Option<Fountain>, whole: &[u8]) {
+    /// Passes on the `next` epoch's announcement from now on, and no other.
+    pub fn pass_on(&mut self, next: Option<Fountain>) {
         let serial = next.as_ref().map(|it| it.serial);
         if serial != self.next_serial() {
             serial.inspect(|&it| self.inbox.forget(it));
             self.next = next.map(|fountain| Next {
                 fountain,
-                whole: whole.into(),
                 roll: Roll::new(self.timing.stations),
                 is_spread: false,
                 is_sighted: false,
             });
-        }
-    }
-
-    /// Has the beacon carry that announcement in the place of the current one.
-    pub(crate) fn put_next_in_beacon(&mut self) {
-        if let Some(next) = self.next.as_mut().filter(|it| !it.whole.is_empty()) {
-            self.current = Fountain::new(next.fountain.serial, &core::mem::take(&mut next.whole));
         }
     }
 
@@ -385,7 +374,7 @@ mod tests {
         let bytes = postcard::to_allocvec(&secrets).unwrap();
         pin("epoch-keys", &bytes);
         let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
-        courier.pass_on(Fountain::new(3, &bytes), &[]);
+        courier.pass_on(Fountain::new(3, &bytes));
         courier.answer_roll();
         let keys = Keys::new(&[4; 32], 70);
         for (name, slots) in [("epoch-to-come", 0..40), ("epoch-in-force", 701..702)] {

@@ -47,18 +47,6 @@ impl Endorsements {
         may_enter(run, past.map(|it| it.0).max().max(self.last))
     }
 
-    /// [`try_open`](Self::try_open), for a run that the node will not end.
-    pub fn try_leave_open(&mut self, run: Run, calendar: &Start, saver: &mut Saver) -> bool {
-        let may_enter = self.allows(run, calendar)
-            && !self.has_any_ahead_of(run, calendar)
-            && self.open.is_none_or(|it| it.0 < run);
-        if may_enter {
-            self.interrupt((run, calendar.ns_of(run)));
-            saver.save_record(encode(Record::Endorsed, self));
-        }
-        may_enter
-    }
-
     /// Notes that the rover is about to enter `run`, unless it may not.
     pub fn try_open(&mut self, run: Run, calendar: &Start, saver: &mut Saver) -> bool {
         let may_enter = self.allows(run, calendar);

@@ -23,7 +23,7 @@ enum Kept {
     Held(Vec<u8>),
 }
 
-/// Votes that are lost were in no later epoch than this, and before this run.
+/// Votes that are lost, and that matter, were in no later epoch than this, and before this run.
 pub(crate) type Loss = (u32, Run);
 
 #[derive(Clone, Default, Hash)]
@@ -34,10 +34,16 @@ pub(crate) struct Voter {
     pub is_copy: bool,
     /// The run of the newest snapshot that it has saved.
     pub newest: Option<Run>,
-    /// That snapshot, if a standby carrier has brought it, until the node's own has it.
-    pub unheld: Option<Vec<u8>>,
+    pub votes: Votes,
+}
+
+/// What a station notes of its votes after each run, apart from both copies of the log.
+#[derive(Clone, Copy, Default, Hash, Serialize, Deserialize)]
+pub(crate) struct Votes {
     /// The last run whose vote has had its sync.
-    pub voted: Option<Run>,
+    pub last: Option<Run>,
+    /// From this run on, all were for proposals that were [idle](crate::carrier::Carrier::is_idle).
+    idle_from: Option<Run>,
 }
 
 /// What a station saves once, before it could first vote, so that a store without it is known to be a lost one.
@@ -86,6 +92,25 @@ impl Voter {
         }
     }
 
+    /// Notes that it may have voted in `run`.
+    pub fn note_vote(&mut self, run: Run, is_idle: bool) {
+        let from = self.votes.idle_from.unwrap_or(run);
+        self.votes.idle_from = Some(if is_idle { from } else { run + 1 });
+    }
+
+    /// Takes the `votes` that were noted before this start. They `are_all` if none can have followed.
+    pub fn recall(&mut self, mut votes: Votes, are_all: bool, until: Loss) {
+        if votes.last > self.newest {
+            // Both copies were put back.
+            self.behind.get_or_insert(until);
+        }
+        votes.idle_from.take_if(|_| !are_all);
+        if let Some((behind, from)) = self.behind.as_mut().zip(votes.idle_from) {
+            behind.1 = behind.1.min(from);
+        }
+        self.votes = votes;
+    }
+
     /// Has later starts know since when it is behind, though their keys have moved on.
     pub fn note_loss(&self, replica: Option<Vec<u8>>, saver: &mut Saver) {
         if self.behind.is_some() {
@@ -114,6 +139,6 @@ impl Voter {
         saver.save_record(encode(Record::Replica, &Kept::Held(replica)));
         saver.vote_after(run);
         (self.behind, self.is_copy) = (None, false);
-        (self.newest, self.unheld) = (Some(run), None);
+        self.newest = Some(run);
     }
 }

@@ -142,7 +142,7 @@ impl Operator {
                     ..floor
                 };
             }
-            Change::Move => shift_ns = issued_ms as i64,
+            Change::Move => shift_ns = -(issued_ms as i64),
             Change::Rest(runs) => rest = runs,
         }
         let charter = Charter {

@@ -114,7 +114,14 @@ impl Station {
         Ok(())
     }
 
-    pub fn follow(&mut self, operator: &Operator) -> Result<(), Killed> {
+    /// Acts on the beacon of another timetable.
+    pub fn follow_search(&mut self, operator: &Operator) -> Result<(), Killed> {
+        self.follow(operator)?;
+        let next_run = self.host.node.time().map(Time::next_run);
+        next_run.map_or(Ok(()), |run| self.begin_if_due(run).map(drop))
+    }
+
+    fn follow(&mut self, operator: &Operator) -> Result<(), Killed> {
         self.changes.follow(&mut self.host.node);
         for heard in self.changes.take_heard(&mut self.host.node) {
             if let Some((bytes, is_committed)) = heard.decode() {
@@ -214,7 +221,7 @@ impl Station {
         let pending = self.identity.pending.as_ref();
         let whole = pending.map_or(&[][..], |it| &it.0.epoch.announcement);
         let abridged = abridge(whole, &self.epoch().common_text);
-        (self.changes).hold(pending.map(|it| it.1.clone()), whole, &abridged);
+        (self.changes).hold(pending.map(|it| it.1.clone()), &abridged);
         self.changes.is_handed = self.identity.is_handed;
         self.changes.follow(&mut self.host.node);
     }

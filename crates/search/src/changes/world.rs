@@ -201,7 +201,7 @@ impl World {
         for id in (0..self.stations.len()).filter(|_| has_beacon) {
             let it = &mut self.stations[id];
             if it.is_up() && it.epoch().shift_ns != shift_ns {
-                let is_killed = it.follow(&self.operator).is_err();
+                let is_killed = it.follow_search(&self.operator).is_err();
                 self.count("kills at a write", is_killed);
             }
         }

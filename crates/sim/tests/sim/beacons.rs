@@ -5,7 +5,7 @@ use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_sim::on_frames;
 
 use crate::announcements::noise;
-use crate::fence::{canyon, fleet, play_until};
+use crate::fence::{canyon, fleet};
 use crate::floors::floors;
 
 /// The stations that have not gathered an announcement of `len` bytes from the others' beacons in so many runs.
@@ -23,11 +23,14 @@ fn still_behind(scenario: &Scenario, len: usize, runs: usize) -> Vec<StationId> 
     let ([mut behind, mut ahead], mut keys) = ([0, 1].map(couriers), sim[0].keys.clone());
     for run in 0..runs {
         keys.advance_to(run as u64);
-        // A rover listens only if nobody has invited it.
+        // A rover listens only if it has missed a run.
         sim.medium().set_cuts(&[scenario.rovers()]);
-        play_until(&mut sim, PhaseKind::Beacon);
+        sim.play_run(&mut ());
         sim.medium().set_cuts(&[]);
         sim.play_run(&mut on_frames(|it, frame| {
+            if !timing.is_beacon(it.slot) {
+                return;
+            }
             assert!(ahead[usize::from(it.speaker)].frame(&keys, it.slot, || true, frame));
             for &id in it.listeners {
                 behind[usize::from(id)].overhear(frame);

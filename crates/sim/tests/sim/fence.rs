@@ -174,7 +174,8 @@ fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves()
             "{}",
             timing.air_seconds()
         );
-        assert_eq!(timing.ns_at(1), timing.save_ns(), "the entry's save is cut");
+        let first_ns = timing.block(0).slot_ns + timing.block(2).slot_ns;
+        assert_eq!(first_ns, timing.save_ns(), "the entry's save is cut");
         let least_ns = save_ms * 5 / 6 * 1_000_000;
         assert!(timing.save_ns() >= least_ns, "{timing:?}");
     }

@@ -258,8 +258,8 @@ impl<'a> Air<'a> {
         }
     }
 
-    /// Has a standby carrier play the whole of any run for whose roll call the node is not ready. One that
-    /// had no reading `before` that may follow a start which has answered it.
+    /// Has a standby carrier play the beacon, or from the roll call on, if the node is not ready for that. One that
+    /// had no reading `before` the roll call may follow a start which has answered it.
     fn cast(&mut self, before: Option<Time>, now: Option<Time>, salt: u64) -> Option<()> {
         let fleet = self.shared.gate().identity().fleet.clone();
         let on_air = now.and_then(|now| match now {
@@ -280,9 +280,12 @@ impl<'a> Air<'a> {
         }
         let (run, slot) = on_air?;
         let block = fleet.timing().block_at(slot)?;
-        if (block.kind, block.in_phase) == (PhaseKind::RollCall, 0) && before.is_some() {
+        let is_first = matches!(block.kind, PhaseKind::Beacon | PhaseKind::RollCall);
+        if is_first && block.in_phase == 0 && before.is_some() {
             let is_ready = move |state: &mut State| (state.salt == salt).then_some(());
-            let last = self.standby_carrier.take().map(|it| it.0);
+            // To end a run of which it has played only the beacon would spoil its measurements.
+            let is_spoilt = self.stood_in.take().is_some();
+            let last = (self.standby_carrier.take().map(|it| it.0)).filter(|_| !is_spoilt);
             if self.errands.ask(is_ready).is_none() {
                 let new = || {
                     self.shared
@@ -297,10 +300,7 @@ impl<'a> Air<'a> {
                 (self.standby_carrier, self.stood_in) = (Some((standby_carrier, salt)), Some(run));
             }
         }
-        let shared = self.shared;
-        let standby_carrier = self.standby_carrier()?;
-        standby_carrier.advance(slot);
-        shared.update(|state| state.node.vote_through(standby_carrier));
+        self.standby_carrier()?.advance(slot);
         Some(())
     }
 
@@ -397,7 +397,10 @@ impl Host for Air<'_> {
             if slot < self.tuned.fleet.timing().cutoff_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
         match now {
-            Some(Ok(now)) if !is_in_mid_run => self.errands.tell_time(now.time, follow),
+            Some(Ok(now)) if !is_in_mid_run => {
+                let is_fixed = self.planning() == Planning::Pledged;
+                self.errands.tell_time((now.time, is_fixed), follow)
+            }
             _ => self.errands.tell_briefly(follow),
         }
         if waits {
@@ -472,6 +475,9 @@ impl Host for Air<'_> {
     }
 
     fn settle(&mut self) {
+        if self.errands.clock_waits {
+            return self.shared.wait_for_epoch();
+        }
         // On a fence the wait for an algorithm must end well before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();
         let rest = (timing.timetable.as_ref())

@@ -42,11 +42,7 @@ impl Disk {
             let clock = state.radio_clock();
             // It is passed on before it is saved, or every hop would wait for a card.
             if source == Some(Source::Offer) && clock == RadioClock::Believed && !is_committed {
-                (state.changes).hold(
-                    Some(roster.pending(Standing::Offered, false)),
-                    &bytes,
-                    heard,
-                );
+                (state.changes).hold(Some(roster.pending(Standing::Offered, false)), heard);
                 state.pending = None;
             }
             Ok(source.map(|it| (it, clock, state.changes.named())))
@@ -129,9 +125,7 @@ impl Disk {
             (state.changes.is_handed, state.changes.is_only_vouched) =
                 (is_unspread || is_caught_up, is_caught_up);
             state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
-            state
-                .changes
-                .hold(outlook.pending, &outlook.announcement, &abridged);
+            state.changes.hold(outlook.pending, &abridged);
             state.pending = next.as_ref().map(|it| it.identity.clone());
             (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
             shared.gate().expect(next, state.gate_orders());

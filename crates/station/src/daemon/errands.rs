@@ -90,9 +90,13 @@ impl<'a> Errands<'a> {
 
     /// As [`Self::tell`], for an errand that takes the node to `now`. Any run that this closes is
     /// worked out first, with the state unlocked, so that the algorithm holds up no client.
-    pub fn tell_time(&mut self, now: Time, errand: impl FnOnce(&mut State) + Send + 'static) {
+    pub fn tell_time(
+        &mut self,
+        (now, is_fixed): (Time, bool),
+        errand: impl FnOnce(&mut State) + Send + 'static,
+    ) {
         let worker = self.worker.clone();
-        worker.note_time(now);
+        worker.note_time(now, is_fixed);
         self.send(move |shared| {
             let work = shared.lock().node.work_due(now);
             if let Some(work) = work {

@@ -226,6 +226,7 @@ fn calendar(epoch: &Identity) -> Calendar {
     Calendar {
         timing: epoch.fleet.timing().clone(),
         shift_ns: epoch.card.roster.shift_ns,
+        is_cued: planning(epoch) == Planning::Cued,
     }
 }
 

@@ -154,6 +154,12 @@ impl Shared {
         drop(self.disk_has_worked.wait_while(state, busy));
     }
 
+    /// The same for a change of epoch alone.
+    pub(super) fn wait_for_epoch(&self) {
+        let busy = |state: &mut State| state.is_changing_epoch() && !self.is_stopping();
+        drop(self.disk_has_worked.wait_while(self.lock(), busy));
+    }
+
     /// The latest run to have ended. It waits for as long as the radio does not answer.
     pub async fn ask_last_run(&self) -> Option<Run> {
         let (question, answer) = oneshot::channel();

@@ -12,7 +12,7 @@ use super::lead::Lead;
 
 /// A step forward is doubted unless time has passed to match. Where the station cannot tell, as
 /// after a restart, it follows this many runs. At the usual period that is just under a week, so a
-/// wrong week number from GPS is caught.
+/// wrong week number from GPS is caught. A rover that [is cued](Calendar::is_cued) follows any.
 const FOLLOWED_STEP: Run = 1000;
 
 /// A real clock may get this far ahead of the computer's.
@@ -78,6 +78,8 @@ impl Pace {
 pub(super) struct Calendar {
     pub timing: Timing,
     pub shift_ns: i64,
+    /// Whether the station speaks only where it is invited, as it never is on a wrong clock.
+    pub is_cued: bool,
 }
 
 impl Calendar {
@@ -306,7 +308,7 @@ impl Timekeeper {
             false => (self.lead)
                 .map(|lead| self.calendar.ns_at(run, slot) <= lead.bound(pace.ns()) + TOLERANCE_NS),
         };
-        if is_in_pace.unwrap_or(step <= FOLLOWED_STEP) {
+        if is_in_pace.unwrap_or(step <= FOLLOWED_STEP || self.calendar.is_cued) {
             self.proof
                 .follow(self.latest.run(), run, is_in_pace.is_some());
         } else if run - first >= RUNS_OF_PROOF {
@@ -366,6 +368,7 @@ mod tests {
             Calendar {
                 timing,
                 shift_ns: 0,
+                is_cued: false,
             },
             latest,
             0,

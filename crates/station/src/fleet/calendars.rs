@@ -5,7 +5,7 @@ use quiet_mesh_core::{Calendar, Timing};
 
 use super::roster::Roster;
 
-/// Each timetable goes after the last, so older ones than these are met again only once the period is full.
+/// Each timetable goes beyond the last, so older ones than these are met again only once the period is full.
 const CALENDARS_KEPT: usize = 4;
 
 impl Roster {
@@ -31,7 +31,10 @@ impl Roster {
         Ok(())
     }
 
-    /// Puts the runs off to a part of the period that is not `used`. If there is none, the oldest give way.
+    /// Moves the runs to a part of the period that is not `used`. If there is none, the oldest give way.
+    ///
+    /// They go earlier where the period has room. A station that has missed the epoch then hears a run's beacon
+    /// before it has played that run alone, and told it as aborted.
     fn keep_clear(
         &mut self,
         used: &[Calendar],
@@ -39,6 +42,10 @@ impl Roster {
         may_share_air: bool,
     ) -> Result<()> {
         let calendar = self.calendar();
+        if let Some(ahead) = calendar.ahead_of(used) {
+            self.shift_ns = ahead.shift_ns;
+            return Ok(());
+        }
         // Whether it spares each, from the latest, and where that puts it.
         let place = |clear_of: fn(Calendar, &[Calendar]) -> Option<Calendar>| {
             let (mut spared, mut shift_ns) = (Vec::new(), calendar.shift_ns);

@@ -96,7 +96,7 @@ fn posts_hear_a_lost_or_old_store_as_a_restart() {
 
 #[test]
 fn a_relay_that_is_paused_as_an_epoch_begins_does_not_show_it() {
-    let play = |has_epoch: bool, resumes_in: PhaseKind| {
+    let play = |has_epoch: bool, (pauses_in, resumes_in): (PhaseKind, PhaseKind)| {
         let mut site = start(&scenario());
         if has_epoch {
             let bytes = announcement(&site, 2);
@@ -104,21 +104,43 @@ fn a_relay_that_is_paused_as_an_epoch_begins_does_not_show_it() {
         }
         let timing = site.timing();
         let slot_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
-        site.play_to(1, slot_of(PhaseKind::Beacon).unwrap());
+        site.play_to(1, slot_of(pauses_in).unwrap());
         site.control().set_stopped(&[RELAY], true).unwrap();
         site.play_to(2, slot_of(resumes_in).unwrap());
         site.control().set_stopped(&[RELAY], false).unwrap();
-        wait_until(|| site.status(RELAY).epoch == u32::from(has_epoch));
-        site.await_time();
-        site.play_through(2);
-        heard(&site, 2)
+        site.play_through(3);
+        assert_eq!(site.status(RELAY).epoch, u32::from(has_epoch));
+        [2, 3].map(|run| heard(&site, run))
     };
-    let [early, late] = [PhaseKind::RollCall, PhaseKind::Raises].map(|resumes_in| {
-        let twin = play(false, resumes_in);
-        assert!(play(true, resumes_in) == twin, "{resumes_in:?}");
+    use PhaseKind::{Count, Delivery, RollCall, Silence};
+    let [early, late, _] = [(Count, Silence), (Count, RollCall), (Delivery, RollCall)].map(|it| {
+        let twin = play(false, it);
+        assert!(play(true, it) == twin, "{it:?}");
         twin
     });
     assert!(early != late, "the control: the posts hear that relay");
+}
+
+#[test]
+fn a_rover_that_was_off_for_months_is_counted_in_its_first_run() {
+    let mut site = start(&scenario());
+    site.add(0, 5, "a");
+    site.play_through(0);
+    site.stations.clear();
+    site.air = None;
+    let (run, slot) = (20_000, site.timing().slots_per_run);
+    Air::resume_at(&site.path("air"), quiet_mesh_core::Time::At { run, slot });
+    site.start_air_over(&scenario(), Clock::Virtual);
+    // A fixed station speaks unasked, so it doubts such a step for two runs.
+    for id in site.roster.ids().skip(RELAY.into()) {
+        let daemon = site.open(&site.folder(id)).unwrap();
+        site.stations.insert(id, Running::start(daemon));
+        assert!(site.control().wait_attached(&[id], LONG).unwrap());
+    }
+    site.play_through(run + 4);
+    site.start_stations([0]);
+    site.play_through(run + 5);
+    assert_eq!(site.census(0, run + 5), (1, 5));
 }
 
 #[test]

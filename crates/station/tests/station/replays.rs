@@ -154,7 +154,7 @@ fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
         site.start_stations([id]);
         let start = [
             ToStation::Welcome(Clock::Virtual),
-            in_run_5((!is_in_time).into()),
+            in_run_5(roll_call(&timing).first_slot * u64::from(!is_in_time)),
         ];
         assert_eq!(pledges(&timing, script.attach(&start)), [is_in_time; 5]);
     }
@@ -168,11 +168,12 @@ fn nor_does_one_that_catches_up_with_an_epoch_after_its_roll_call() {
         let mut site = Site::provision(&roster);
         let (script, timing, bytes) = (Script::of(&site), site.timing(), announcement(&site, 4));
         site.start_stations([id]);
-        let (run, slot) = [(5, 1), (4, timing.slots_per_run)][usize::from(is_in_time)];
-        let (block, place) = (timing.block_at(1).unwrap().index, Place::default());
+        let (roll_call, end) = (roll_call(&timing), timing.slots_per_run);
+        let (run, slot) = [(5, roll_call.first_slot), (4, end)][usize::from(is_in_time)];
+        let (block, place) = (roll_call.index, Place::default());
         let mut stream = script.attach(&[
             ToStation::Welcome(Clock::Virtual),
-            ToStation::Time(Time::At { run: 4, slot: 0 }),
+            ToStation::Time(Time::At { run: 4, slot: end }),
             ToStation::Time(Time::At { run, slot }),
             ToStation::AskPlan {
                 run: 5,
@@ -185,6 +186,11 @@ fn nor_does_one_that_catches_up_with_an_epoch_after_its_roll_call() {
         wait_until(|| site.status(id).epoch == 1);
         assert_eq!(pledges(&timing, stream), [is_in_time; 5]);
     }
+}
+
+fn roll_call(timing: &Timing) -> quiet_mesh_core::Block {
+    let mut blocks = (0..).map(|it| timing.block(it));
+    blocks.find(|it| it.kind == PhaseKind::RollCall).unwrap()
 }
 
 fn in_run_5(slot: u64) -> ToStation<'static> {

@@ -8,14 +8,14 @@ use quiet_mesh_client::{RunStatus, Status, Submission};
 use quiet_mesh_core::{Algorithm, Catalog, Field, Member, PhaseKind, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::{FenceDuty, Post};
-use quiet_mesh_station::{Daemon, Folder, install_epoch};
+use quiet_mesh_station::{Daemon, Folder, hand_announcement, install_epoch};
 use quiet_mesh_testbed::roster_of;
 use serde_json::{Value, json};
 
 use crate::epochs::provision_next;
 use crate::fixture::*;
 use crate::lockstep::{Frames, line, play_in_its_time};
-use crate::relays::heard;
+use crate::relays::{announcement, heard};
 
 #[derive(Default)]
 struct Stall {
@@ -152,8 +152,18 @@ fn frames_beside(site: &Site, id: StationId, run: Run, phase: PhaseKind) -> usiz
     heard(site, run)[1..].iter().filter(is_one).count()
 }
 
+/// How an epoch comes to the fleet.
+#[derive(Clone, Copy, PartialEq)]
+enum Epoch {
+    Never,
+    ByHand,
+    /// Run 0 spreads it, and run 2 commits it.
+    OverTheAir,
+}
+
 /// What the posts hear in six runs, of which the algorithm of run 0 outlasts three more if it `overruns`.
-fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
+fn heard_in_lockstep(epoch: Epoch, overruns: bool) -> Vec<Vec<String>> {
+    let (has_epoch, is_announced) = (epoch == Epoch::ByHand, epoch == Epoch::OverTheAir);
     let Fenced {
         mut site,
         stall,
@@ -163,6 +173,14 @@ fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
         false => Fenced::start(Clock::Virtual, |_| ()),
     };
     let (old_epoch, ids) = (played(&site), Vec::from_iter(site.roster.ids()));
+    if is_announced {
+        let (catalog, via) = (
+            Catalog::default().with(Slow(stall.clone())),
+            ids[ids.len() - 1],
+        );
+        hand_announcement(&site.folder(via), &announcement(&site, 3), &catalog).unwrap();
+        site.client(via).reload().unwrap();
+    }
     let mut held = overruns.then(|| stall.gate.write());
     let play = |run: Run| {
         play_in_its_time(&mut site, run);
@@ -171,10 +189,16 @@ fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
         wait_until(|| (played(&site) != old_epoch) == has_epoch);
         assert!(site.control().wait_attached(&ids, LONG).unwrap());
         held.take_if(|_| run == 3);
-        if held.is_none() {
+        if held.is_none() || run > 0 {
             site.client(parked).wait_for_run(run, LONG).unwrap();
-            wait_until(|| site.status(parked).epoch == u32::from(has_epoch));
-            site.await_time();
+            let due = (
+                has_epoch || is_announced && run > 1,
+                is_announced && run == 1,
+            );
+            wait_until(|| {
+                let it = site.status(parked);
+                it.clock.is_some() && (it.epoch == 1, it.next_epoch.is_some() && run > 0) == due
+            });
         }
         heard(&site, run)
     };
@@ -188,8 +212,8 @@ fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
     heard
 }
 
-fn assert_overrun_is_not_heard(has_epoch: bool) {
-    let [quick, slow] = [false, true].map(|it| heard_in_lockstep(has_epoch, it));
+fn assert_overrun_is_not_heard(epoch: Epoch) {
+    let [quick, slow] = [false, true].map(|it| heard_in_lockstep(epoch, it));
     let unlike = Vec::from_iter((0..6).filter(|&run| quick[run] != slow[run]));
     assert_eq!(unlike, [0; 0], "these runs show the overrun");
     assert!(
@@ -200,12 +224,17 @@ fn assert_overrun_is_not_heard(has_epoch: bool) {
 
 #[test]
 fn no_post_hears_that_a_parked_rover_s_algorithm_overruns() {
-    assert_overrun_is_not_heard(false);
+    assert_overrun_is_not_heard(Epoch::Never);
 }
 
 #[test]
 fn nor_does_one_in_an_epoch_that_the_rover_has_yet_to_begin() {
-    assert_overrun_is_not_heard(true);
+    assert_overrun_is_not_heard(Epoch::ByHand);
+}
+
+#[test]
+fn nor_does_one_while_a_change_spreads_and_is_committed() {
+    assert_overrun_is_not_heard(Epoch::OverTheAir);
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Timetable {
             blocks: Vec::new(),
             window: None,
         };
-        it.silence();
+        it.begin_with(beacon::least(shape, load));
         it.name_acceptors();
         it.take_entries();
         it.gather();
@@ -81,7 +81,7 @@ impl Timetable {
         it.push::<frames::Count>(Stage::Count, sizing.tally_slots(it.format.pages()));
         it.push::<frames::Decision>(Stage::Decision, sizing.decision_slots());
         it.push::<frames::Delivery>(Stage::Delivery, budget.delivery);
-        it.end_with(beacon::least(shape, load));
+        it.silence();
         let fits = |block: &Block| block.frame_len() <= load.radio.max_frame_len;
         let rows_fit = load.is_window || load.longest_row <= RowList::LONGEST_ROW;
         (it.blocks.iter().all(fits) && rows_fit).then_some(it)
@@ -153,7 +153,9 @@ impl Timetable {
         }
     }
 
-    fn end_with(&mut self, size: beacon::Size) {
+    /// A station that was away changes over in the second silence, and so takes part in this run.
+    fn begin_with(&mut self, size: beacon::Size) {
+        self.silence();
         self.push_block(Stage::Beacon, size.slots, size.body_len);
         self.silence();
     }
@@ -203,8 +205,11 @@ impl Timetable {
     /// None if no beacon has that size.
     pub(crate) fn with_beacon(mut self, slots: usize, body_len: usize) -> Option<Self> {
         let size = beacon::Size { slots, body_len };
-        self.blocks.truncate(self.last(Stage::Beacon));
-        beacon::is_sound(self.sizing.shape, self.load(), size).then(|| self.end_with(size))?;
+        let blocks = core::mem::take(&mut self.blocks);
+        beacon::is_sound(self.sizing.shape, self.load(), size).then(|| self.begin_with(size))?;
+        for it in &blocks[self.blocks.len()..] {
+            self.push_block(it.stage, it.slots, it.body_len);
+        }
         Some(self)
     }
 

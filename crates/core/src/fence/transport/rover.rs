@@ -39,6 +39,8 @@ pub struct Rover {
     pub(super) is_pressed: bool,
     pub(super) blob_buffer: BlobBuffer,
     pub(super) awaits_delivery: bool,
+    /// Whether it lacks the last run's proposal, or that named a command.
+    pub(super) may_lack_epoch: bool,
     /// What it sends in each of its turns of the blobs.
     blobs: BTreeMap<usize, CellBlob>,
     /// The best of the run's first invitations. It cannot change once the rover may have spoken.
@@ -95,6 +97,7 @@ impl Rover {
             ask: None,
             asked: [0; 3],
             awaits_delivery: true,
+            may_lack_epoch: true,
             blob_buffer: BlobBuffer::new(&timetable),
             blobs: BTreeMap::new(),
             name: None,
@@ -136,8 +139,7 @@ impl Rover {
             Spread => self.spread.proposal().is_none(),
             Decision => self.spread.proposal().is_some(),
             Delivery => self.awaits_delivery,
-            // No invitation opens for a rover that has missed an epoch.
-            Beacon => self.cells.is_empty(),
+            Beacon => self.may_lack_epoch,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Reports | Watch | Gather | Pool | Offers | Locks | Launch
             | VoterEntries | Count => false,

@@ -111,6 +111,10 @@ impl Fenced {
         );
         let mut rover = Rover::new(layout, timetable, own, self.under_way_at_boot);
         rover.known_clone = self.known_clone;
+        rover.may_lack_epoch = (self.member.as_ref()?.snapshot.header()).is_none_or(|it| {
+            it.run + self.fleet.rest() < run
+                || it.command.is_some() && it.epoch == self.fleet.epoch()
+        });
         Some(Player::Rover(rover))
     }
 
@@ -165,6 +169,7 @@ impl Carrier for Fenced {
         if !IS_SMALL {
             self.heard = self.window.take().and_then(|it| it.end(self.fleet.epoch()));
         }
+        let is_untold = self.is_idle() && self.relay_state.is_none();
         let Some(mut round) = self.round.take() else {
             return;
         };
@@ -182,7 +187,9 @@ impl Carrier for Fenced {
             member.end_run(&self.blob_buffer, &self.last_preface.asks);
         }
         self.announcements.end_run(&self.blob_buffer);
-        if is_decided || !round.has_heard {
+        if is_untold {
+            round.report.stall = Some(Stall::TooFewRovers);
+        } else if is_decided || !round.has_heard {
             round.report.stall = (!is_decided).then_some(Stall::NoRollCall);
         }
         self.last_report = Some(round.report);
@@ -252,6 +259,19 @@ impl Carrier for Fenced {
         }
         let seed = mix(self.salt ^ round.report.run, self.id.into());
         round.begin(block, self.member.as_mut(), self.relay_state.as_mut(), seed);
+    }
+
+    fn is_idle(&self) -> bool {
+        let header = (self.sealed_header()).or_else(|| self.proposal()?.snapshot.header().copied());
+        (self.round.as_ref()).is_some_and(|it| it.report.rovers_heard == Some(0))
+            && header.is_some_and(|it| it.command.is_none() && it.joining.is_none())
+    }
+
+    fn is_untouched(&self) -> bool {
+        self.round.as_ref().is_some_and(|it| {
+            let is_early = it.block.index < self.timetable.last(Stage::RollCall);
+            it.may_enter && !it.has_heard && (is_early || self.relay_state.is_none())
+        })
     }
 
     fn takes_own_entry(&self) -> bool {

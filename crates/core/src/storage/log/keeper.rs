@@ -153,7 +153,7 @@ impl Keeper {
     pub fn entry(&self, run: Run) -> Option<Values> {
         let stint = self.log.stints.last()?;
         let is_logged = (stint.writer, self.log.entered) == (self.standing.writer(), Some(run));
-        is_logged.then_some(self.log.entry)
+        (is_logged && stint.epoch == self.fleet.epoch()).then_some(self.log.entry)
     }
 
     /// Its claim in `run`, for an entry that names `snapshot` and the run that it has `committed`.

@@ -60,7 +60,10 @@ impl Conductor {
         let idle = calendar.is_idle(self.time);
         let standing = self.is_at_hold() || self.waits_for_stations();
         // As in the simulator, a run's first plans are asked for once the run has started.
-        let starts_run = self.clock == Clock::Virtual && self.is_at_run_start();
+        // Stations of another timetable may have heard its beacon, and join it.
+        let follows_beacon = matches!(self.time, Time::At { slot: slot @ 1.., .. }
+            if self.has_others() && calendar.0.timetable.is_some() && calendar.0.is_beacon(slot - 1));
+        let starts_run = self.clock == Clock::Virtual && (self.is_at_run_start() || follows_beacon);
         let barrier = idle || standing || starts_run;
         // Stations save their outcomes at the cutoff slot, so it is as urgent as the deadline.
         let saves = matches!(self.time, Time::At { slot, .. } if slot == calendar.0.cutoff_slot);
@@ -124,7 +127,7 @@ impl Conductor {
     }
 
     /// Whether the real clock can wait no longer to have stations save their outcomes. On a fence the
-    /// last frames are the decision and the beacon, so air that is behind may take half of that time.
+    /// last frames are the decision and the delivery, so air that is behind may take half of that time.
     pub(super) fn is_time_to_save(&self, calendar: &Calendar) -> bool {
         let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.cutoff_slot);
         let spare = calendar.save_time() / 2 * u32::from(calendar.0.timetable.is_some());
@@ -155,7 +158,8 @@ impl Conductor {
     /// Whether the virtual clock waits for a station that is between two requests for an endpoint. One with
     /// something new to try gets as long as it takes. The rest share one patience, since they may go round for ever.
     pub(super) fn awaits_returns(&mut self, refused_too: bool) -> bool {
-        if self.clock == Clock::Real || self.turn.is_some() {
+        let is_idle = || self.calendar().is_some_and(|it| it.is_idle(self.time));
+        if self.clock == Clock::Real || self.turn.is_some() && is_idle() {
             return false;
         }
         let has_news = |endpoint: &Endpoint| match endpoint.retuning {

@@ -44,6 +44,10 @@ impl Conductor {
         self.turn.is_some()
     }
 
+    pub(super) fn has_others(&self) -> bool {
+        self.turn.is_some() || !self.others.is_empty()
+    }
+
     /// Whether `fleet` can take turns with the main timetable. Shards would have to agree on each turn,
     /// and the real clock cannot play two runs that overlap.
     fn fits_beside(&self, fleet: &PublicFleet) -> bool {
@@ -155,9 +159,9 @@ impl Conductor {
     pub(super) fn take_turns(&mut self) -> Result<()> {
         let is_told = self.phase == Phase::Settled
             || self.phase == Phase::Announced && self.clock == Clock::Real;
-        let has_others = self.turn.is_some() || !self.others.is_empty();
         let is_between_runs = |it: &Calendar| it.is_idle(self.time);
-        if !has_others || !is_told || !self.calendar().as_ref().is_some_and(is_between_runs) {
+        if !self.has_others() || !is_told || !self.calendar().as_ref().is_some_and(is_between_runs)
+        {
             return Ok(());
         }
         if let Some(turn) = self.turn.take_if(|it| self.time.run() >= Some(it.run)) {
