@@ -1,4 +1,4 @@
-//! What reaches the posts in the cells of a fence, one colour at a time.
+//! What reaches the posts in the cells of a fence, one half at a time.
 
 use std::collections::HashMap;
 use std::iter::zip;
@@ -19,12 +19,12 @@ pub(super) fn listen(
     let (mut ears, order) = (Ears::new(groups, subject), groups.by_component());
     let is_judged = subject.conditions.receiver == Receiver::Packet && !subject.powers_add();
     let mut is_bared = false;
-    for colour in 0..run.cells.colours() {
+    for half in 0..run.cells.halves() {
         ears.clear();
         let (mut rows, mut voice_rows, mut sounds) = (Vec::new(), HashMap::new(), Vec::new());
-        let is_bare = |post: &usize| !run.is_covered(&earshots[*post], colour);
+        let is_bare = |post: &usize| !run.is_covered(&earshots[*post], half);
         for post in order.iter().copied().filter(is_bare) {
-            let reaching = || run.reaching(&earshots[post], colour);
+            let reaching = || run.reaching(&earshots[post], half);
             for (voice, path) in reaching() {
                 let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
                 rows.extend((row == rows.len()).then_some(&voice.beats));
@@ -46,7 +46,7 @@ pub(super) fn listen(
     }
 }
 
-/// What reaches one post in one colour, if that is ever more than covers.
+/// What reaches one post in one half, if that is ever more than covers.
 struct Sound<'a> {
     /// The slots with no cover.
     bare: Beats,

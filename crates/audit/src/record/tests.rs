@@ -98,10 +98,10 @@ fn a_reach_that_is_wrong_by_two_percent_would_show() {
     assert!(difference > 2.0 * LUCK, "{difference}");
 }
 
-/// A station, a colour, a range, and whether it sends frames or noise.
+/// A station, a half of a colour's slots, a range, and whether it sends frames or noise.
 type Transmission = (StationId, usize, u16, bool);
 
-/// Collects all that a simulated fleet sends in the cells of so many colours.
+/// Collects all that a simulated fleet sends in the cells of so many halves.
 struct InCells(usize, BTreeSet<Transmission>);
 
 impl Probe for InCells {
@@ -129,7 +129,7 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let mut played = CellRun::new(subject, &trial.faults, run);
         played.play(&trial.mesh, &|_, _| true);
         let voices = played.voices();
-        BTreeSet::from_iter(voices.map(|it| (it.station, it.colour, it.range, it.is_frame)))
+        BTreeSet::from_iter(voices.map(|it| (it.station, it.half, it.range, it.is_frame)))
     };
     let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
     let fixed =
@@ -146,7 +146,7 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     for (run, settings) in (0..).zip(cases) {
         let sound = subject(settings);
         let (scenario, setup) = protocol::staged(&sound, &[], run, &Catalog::default()).unwrap();
-        let mut simulated = InCells(sound.cells().colours(), BTreeSet::new());
+        let mut simulated = InCells(sound.cells().halves(), BTreeSet::new());
         rehearse(scenario, setup, &mut simulated).unwrap();
         let (simulated, model) = (simulated.1, modelled(&sound, run));
         let unlike = &fixed(&simulated) ^ &fixed(&model);

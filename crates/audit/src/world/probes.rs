@@ -165,7 +165,7 @@ impl<'a> Rehearsal<'a> {
             _ => 3.0 * design.range_m * hearing.max(1.0),
         };
         let voices = self.played.voices();
-        let covers = voices.filter(|it| it.cell.is_none() && Some(it.colour) == colour);
+        let covers = voices.filter(|it| it.cell.is_none() && Some(it.half) == colour);
         let metres = hearing * design.reach_m / f64::from(FULL_RANGE);
         let discs = covers.map(|it| (place(it.station), f64::from(it.range) * metres + CLEAR_M));
         let edges = discs.filter(|it| (it.0.distance(centre) - it.1).abs() < within_m);

@@ -1,11 +1,14 @@
 //! A cell opens on what it has been promised, and a rover speaks only while that holds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::fence::access::{Act, CallRequest, RelayScheduler, RoverScheduler, Turns};
+use quiet_mesh_core::fence::access::{Act, RelayScheduler, RoverScheduler, Turns};
 use quiet_mesh_core::fence::timetable::{Block, Layout};
 use quiet_mesh_core::fence::{Design, Fence, Index, LinkEstimates, Station, Step};
 use quiet_mesh_core::{Census, Class, Draws, Fleet, PhaseKind, PhaseKind::*, Place, Role};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 /// A row with no guards, whose first cell opens only if its covers are raised.
 pub fn bare_row() -> Fence {
@@ -23,11 +26,11 @@ fn fleet(fence: Fence) -> Arc<Fleet> {
     Fleet::fenced(class, 0, roles, Arc::new(Census), layout.into()).unwrap()
 }
 
-/// Plays a run among the relays, in which no frame arrives in a block that `is_lost`.
+/// Plays a run among the relays, in which a frame arrives unless it `is_lost` from one to the other.
 /// `watch` sees each block's duties and plans.
 fn play(
     fence: Fence,
-    is_lost: impl Fn(&Block) -> bool,
+    is_lost: impl Fn(&Block, [Index; 2]) -> bool,
     mut watch: impl FnMut(&Block, &[RelayScheduler], &[Vec<Act<Step>>]),
 ) {
     let relays = fence.stations.len() as Index;
@@ -46,15 +49,20 @@ fn play(
         duties.iter_mut().for_each(|it| it.begin(block));
         let plans = Vec::from_iter(duties.iter().map(|it| it.plan(timetable, block, &draws)));
         watch(block, &duties, &plans);
-        if is_lost(block) {
-            continue;
-        }
         for ((from, speaker), plan) in (0..).zip(duties.clone()).zip(plans) {
             for (offset, act) in plan.into_iter().enumerate() {
                 let Act::Frame(step) = act else { continue };
                 for (to, relay_scheduler) in (0..).zip(&mut duties) {
-                    if from != to && layout.apart_m(from, to) <= ladder.range_m(step) {
-                        hear(relay_scheduler, block, offset, [from, to], &speaker);
+                    let reaches = layout.apart_m(from, to) <= ladder.range_m(step);
+                    if from != to && reaches && !is_lost(block, [from, to]) {
+                        hear(
+                            relay_scheduler,
+                            layout.fence(),
+                            block,
+                            offset,
+                            [from, to],
+                            &speaker,
+                        );
                     }
                 }
             }
@@ -64,6 +72,7 @@ fn play(
 
 fn hear(
     relay_scheduler: &mut RelayScheduler,
+    fence: &Fence,
     block: &Block,
     offset: usize,
     [from, to]: [Index; 2],
@@ -74,18 +83,18 @@ fn hear(
             let reply = speaker.roll_call().sending(offset).unwrap();
             relay_scheduler.roll_call_mut().hear(offset, from, reply);
         }
-        Verdicts => relay_scheduler.hear_raise(from, speaker.raise()),
-        Raises => relay_scheduler.hear_added(from, speaker.added().iter().copied()),
+        Verdicts => {
+            relay_scheduler.hear_raise(from, speaker.raise());
+            if let Some(passes) = speaker.roll_call().verdict() {
+                let unused = &mut LinkEstimates::new(fence, to);
+                (relay_scheduler.roll_call_mut()).hear_verdict(from, true, &passes, unused);
+            }
+        }
+        Raises => relay_scheduler.hear_promise(from, speaker.promise().to_vec()),
         Acknowledgements => relay_scheduler.hear_acknowledgement(offset, from),
         CallRequests => {
-            let callers = (1..).zip(speaker.opening().unwrap().callers());
-            for (nth, caller) in callers.filter(|it| it.1.station == to) {
-                relay_scheduler.hear_call_request(CallRequest {
-                    listener: from,
-                    salt: 0,
-                    nth,
-                    call: caller.call,
-                });
+            for (_, request) in speaker.call_requests().unwrap().filter(|it| it.0 == to) {
+                relay_scheduler.hear_call_request(request);
             }
         }
         _ => {}
@@ -97,7 +106,7 @@ fn invites(missed: PhaseKind) -> bool {
     let mut invites = false;
     play(
         bare_row(),
-        |it| it.stage == missed,
+        |it, _| it.stage == missed,
         |block, _, plans| {
             let speaks = plans[0].iter().any(|it| matches!(it, Act::Frame(_)));
             invites |= block.stage == Invitations && speaks;
@@ -114,35 +123,71 @@ fn a_listener_invites_nobody_on_a_promise_that_it_has_not_heard() {
     );
 }
 
-#[test]
-fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
-    let (mut promised, mut raised) = ([None; 20], 0);
-    play(
-        bare_row(),
-        |_| false,
-        |block, duties, plans| {
-            for (from, ((relay_scheduler, plan), cover)) in
-                (0..).zip(duties.iter().zip(plans).zip(&mut promised))
-            {
-                if block.stage == RollCall {
-                    let mut first = duties[0].roll_call().clone();
-                    let answer = |at| {
-                        relay_scheduler
-                            .roll_call()
-                            .sending(at)
-                            .filter(|&it| first.hear(at, from, it))
-                    };
-                    *cover = (0..block.slots).find_map(answer).and_then(|it| it.cover);
-                } else if let (Contest | Blobs, Some(Act::Noise(step)), Some(cover)) =
-                    (block.stage, plan.first(), cover)
-                {
-                    assert_eq!(step.0, cover.0 + relay_scheduler.added()[0]);
-                    raised += usize::from(relay_scheduler.added()[0] > 0);
+/// The listeners that open in each half. Ground that their rovers reach must lie under more than `k` of
+/// the covers that are truly sent, and no other listener may be open near it.
+fn opened(is_lost: impl Fn(&Block, [Index; 2]) -> bool) -> Vec<Vec<Index>> {
+    let (fence, mut open) = (bare_row(), vec![Vec::new(); 26]);
+    let (design, ladder) = (fence.design, fence.design.ladder());
+    play(bare_row(), is_lost, |block, duties, plans| {
+        for (half, open) in (0..)
+            .zip(&mut open)
+            .filter(|_| (block.stage, block.nth) == (Contest, 0))
+        {
+            let listens = |&it: &Index| duties[usize::from(it)].calls_for(half) == Some(it);
+            *open = Vec::from_iter((0..20).filter(listens));
+            assert!(open.windows(2).all(|it| it[1] - it[0] > 4), "{open:?}");
+            for listener in open.iter().map(|&it| usize::from(it)) {
+                let far_m = duties[listener].opening().unwrap().invitation_m + design.range_m;
+                for (north, east) in (0..360).map(|it| f64::from(it).to_radians().sin_cos()) {
+                    let (x_m, y_m) = (150.0 * listener as f64 + far_m * east, far_m * north);
+                    let covers = (fence.stations.iter().zip(plans)).filter(|(station, plan)| {
+                        let apart_m = station.place().distance(Place { x_m, y_m });
+                        matches!(plan[half], Act::Noise(step) if apart_m < ladder.range_m(step))
+                    });
+                    assert!(covers.count() > design.k.into(), "{listener} in {half}");
                 }
             }
-        },
+        }
+    });
+    open
+}
+
+#[test]
+fn each_neighbour_of_a_listener_that_is_down_borrows_half_of_its_slots() {
+    let sound = opened(|_, _| false);
+    assert_eq!(
+        [&sound[0], &sound[9], &sound[22]],
+        [&vec![0, 13], &vec![9], &vec![9]]
     );
-    assert!(raised > 0);
+    let open = opened(|_, ends| ends.contains(&9));
+    assert_eq!([&open[9], &open[22]], [&[8], &[10]]);
+    assert_eq!([&open[8], &open[21]], [&[8], &[8]]);
+}
+
+#[test]
+fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..60 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (doubted, lost) = (random.random_range(3..17), random.random_range(0.0..1.0));
+        // Only one listener hears it answer, so the others' word of it depends on that one's verdict.
+        let witness = doubted + random.random_range(1..3);
+        let misses = Vec::from_iter((0..20).map(|_| random.random_bool(lost)));
+        let is_mute = random.random_bool(0.5);
+        let open = opened(|block, [from, to]| match block.stage {
+            RollCall => from == doubted && to != witness,
+            Verdicts => [doubted, witness].contains(&from) && misses[usize::from(to)],
+            Raises => from == doubted && is_mute,
+            _ => false,
+        });
+        let halves = [doubted % 13, doubted % 13 + 13].map(|it| &open[usize::from(it)]);
+        let near = halves
+            .into_iter()
+            .flatten()
+            .find(|it| it.abs_diff(doubted) < 2);
+        outcomes.insert(near.map(|&it| it == doubted));
+    }
+    assert_eq!(outcomes.len(), 3, "it opens, a neighbour does, or none");
 }
 
 #[test]
@@ -151,7 +196,12 @@ fn an_invitation_lasts_for_two_contests() {
     let timetable = fleet.timetable().unwrap();
     let mut blocks = timetable.blocks().iter();
     let (mut rover_scheduler, mut spoken) = (RoverScheduler::new(0, 0, 13), Vec::new());
-    rover_scheduler.invite(blocks.find(|it| it.stage == Invitations).unwrap(), 0, 0, 0);
+    rover_scheduler.invite(
+        blocks.find(|it| it.stage == Invitations).unwrap(),
+        (0, [None; 2]),
+        0,
+        0,
+    );
     for block in blocks.filter(|it| matches!(it.stage, Contest | Blobs)) {
         let plan = |key| {
             rover_scheduler.plan(timetable, block, &Draws::new(&[key; 32]), |_, _| {

@@ -300,9 +300,9 @@ fn drawing_ahead_changes_no_plan() {
         for salt in [1, 2] {
             let [plain, early] = [false, true].map(|draws_ahead| {
                 let mut rover_scheduler = RoverScheduler::new(3, 9, colours);
-                rover_scheduler.invite(block, 0, 0, 1);
+                rover_scheduler.invite(block, (0, [None; 2]), 0, 1);
                 draws_ahead.then(|| rover_scheduler.draw_ahead(timetable, block, draws));
-                rover_scheduler.invite(block, 0, 0, salt);
+                rover_scheduler.invite(block, (0, [None; 2]), 0, salt);
                 rover_scheduler.plan(timetable, block, draws, |_, _| Some(turns))
             });
             assert_eq!(plain, early);

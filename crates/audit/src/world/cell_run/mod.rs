@@ -18,10 +18,10 @@ use super::cells::{Beats, Cells, Fixed, Lives, Opening, Outset};
 use crate::features::Failure;
 use crate::world::{Control, Subject};
 
-/// One station's frames, or its noise, in the slots of one colour.
+/// One station's frames, or its noise, in one half of a colour's slots.
 pub(crate) struct Voice {
     pub station: StationId,
-    pub colour: usize,
+    pub half: usize,
     pub range: u16,
     pub is_frame: bool,
     /// The listener whose law it follows. A cover has none.
@@ -36,6 +36,8 @@ pub(crate) struct CellRun<'a> {
     run: Run,
     outset: &'a Outset,
     lives: Lives,
+    /// By colour, the listeners that may lend their halves, each with its borrowers.
+    loans: Vec<Vec<(Index, Vec<Index>)>>,
     /// What a planted flaw does to every cover's range.
     cover_share: f64,
     /// By station.
@@ -47,9 +49,16 @@ impl<'a> CellRun<'a> {
     pub fn new(subject: &'a Subject, faults: &[Fault], run: Run) -> Self {
         let (cells, season) = subject.fenced.as_ref().expect("the mesh is on cells");
         let (design, control) = (cells.layout.fence().design, subject.conditions.control);
+        let (lives, layout) = (Lives::of(cells, faults), &cells.layout);
+        let loans = |colour| {
+            let lenders = (layout.open(colour).iter())
+                .filter(|&&it| lives.may_be_missed(cells, cells.id(it)));
+            Vec::from_iter(lenders.map(|&it| (it, layout.borrowers(it))))
+        };
         CellRun {
             outset: season.outset(run),
-            lives: Lives::of(cells, faults),
+            loans: (0..cells.colours()).map(loans).collect(),
+            lives,
             cover_share: control.map_or(1.0, |it| it.cover_share(&design)),
             voices: cells.indices.iter().map(|_| Vec::new()).collect(),
             cells,
@@ -60,37 +69,36 @@ impl<'a> CellRun<'a> {
 
     /// Plays what the posts with these `earshots` could hear.
     pub fn play_to(&mut self, mesh: &Mesh, earshots: &[Vec<RadioPath>]) {
-        // For each station, a bit for each colour.
-        let mut heard = vec![0_u64; self.voices.len()];
-        for (earshot, colour) in earshots.iter().cartesian_product(0..self.cells.colours()) {
-            if !self.is_covered(earshot, colour) {
+        // For each station, a bit for each half.
+        let mut heard = vec![0_u128; self.voices.len()];
+        for (earshot, half) in earshots.iter().cartesian_product(0..self.cells.halves()) {
+            if !self.is_covered(earshot, half) {
                 let paths = (earshot.iter())
-                    .filter(|it| self.subject.powers_add() || self.may_reach(it, colour));
-                paths.for_each(|it| heard[usize::from(it.station)] |= 1 << colour);
+                    .filter(|it| self.subject.powers_add() || self.may_reach(it, half));
+                paths.for_each(|it| heard[usize::from(it.station)] |= 1 << half);
             }
         }
         if heard.iter().any(|&it| it != 0) {
-            self.play(mesh, &|id, colour| {
-                heard[usize::from(id)] >> colour & 1 == 1
-            });
+            self.play(mesh, &|id, half| heard[usize::from(id)] >> half & 1 == 1);
         }
     }
 
-    /// Whether a post is sure to hear nothing but covers while a colour is open.
-    pub fn is_covered(&self, earshot: &[RadioPath], colour: usize) -> bool {
+    /// Whether a post is sure to hear nothing but covers while a half is open.
+    pub fn is_covered(&self, earshot: &[RadioPath], half: usize) -> bool {
         let is_sure = |it: &RadioPath| {
-            self.cover(it.station, colour) >= it.needs
-                && self.cell_of(it.station, colour).is_none()
+            self.cover(it.station, half) >= it.needs
+                && self.cell_of(it.station, half).is_none()
+                && self.loans_near(it.station, half).next().is_none()
                 && self.lives.never_fails(it.station)
         };
         !self.subject.powers_add() && earshot.iter().any(is_sure)
     }
 
-    /// The voices of a colour that reach a post, each with its path.
+    /// The voices of a half that reach a post, each with its path.
     pub fn reaching<'b>(
         &'b self,
         earshot: &'b [RadioPath],
-        colour: usize,
+        half: usize,
     ) -> impl Iterator<Item = (&'b Voice, &'b RadioPath)> {
         earshot.iter().flat_map(move |path| {
             let voices = self.voices[usize::from(path.station)].iter();
@@ -99,7 +107,7 @@ impl<'a> CellRun<'a> {
             } else {
                 path.needs
             };
-            let reaching = voices.filter(move |it| it.colour == colour && it.range >= needs);
+            let reaching = voices.filter(move |it| it.half == half && it.range >= needs);
             reaching.map(move |it| (it, path))
         })
     }
@@ -112,13 +120,13 @@ impl<'a> CellRun<'a> {
         self.cells.index(voice.station).is_none()
     }
 
-    /// The slots of a voice's colour in which its station has power.
+    /// The slots of a voice's half in which its station has power.
     pub fn on_air(&self, voice: &Voice) -> Beats {
-        let (mut beats, colours) = (self.cells.no_beats(), self.cells.colours());
+        let (mut beats, halves) = (self.cells.no_beats(), self.cells.halves());
         for opening in &self.cells.openings {
             let slots = self.slots_on_air(voice.station, opening);
             opening.add(
-                0..slots.saturating_sub(voice.colour).div_ceil(colours),
+                0..slots.saturating_sub(voice.half).div_ceil(halves),
                 &mut beats,
             );
         }
@@ -129,8 +137,8 @@ impl<'a> CellRun<'a> {
     pub fn failures(&self, earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
         let mut failures = Vec::new();
         for (post, earshot) in earshots.iter().enumerate() {
-            let colours = 0..self.cells.colours();
-            let bare = Vec::from_iter(colours.filter(|&it| !self.is_covered(earshot, it)));
+            let halves = 0..self.cells.halves();
+            let bare = Vec::from_iter(halves.filter(|&it| !self.is_covered(earshot, it)));
             let fixed = (earshot.iter())
                 .filter(|it| it.share <= 1.0 && self.cells.index(it.station).is_some());
             for path in fixed.filter(|path| bare.iter().any(|&it| self.may_reach(path, it))) {
@@ -150,34 +158,48 @@ impl<'a> CellRun<'a> {
         self.subject.conditions.control == Some(control)
     }
 
-    fn cover(&self, id: StationId, colour: usize) -> u16 {
-        let cover = |index: Index| self.outset.covers[usize::from(index)][colour];
+    fn cover(&self, id: StationId, half: usize) -> u16 {
+        let cover =
+            |index: Index| self.outset.covers[usize::from(index)][half % self.cells.colours()];
         (f64::from(self.cells.index(id).map_or(0, cover)) * self.cover_share) as u16
     }
 
-    fn cell_of(&self, id: StationId, colour: usize) -> Option<Index> {
-        self.cells.calls_for[usize::from(self.cells.index(id)?)][colour]
+    fn cell_of(&self, id: StationId, half: usize) -> Option<Index> {
+        self.cells.calls_for[usize::from(self.cells.index(id)?)][half % self.cells.colours()]
     }
 
-    fn may_reach(&self, path: &RadioPath, colour: usize) -> bool {
+    /// Those that may change what a fixed station sends in a `half`.
+    fn loans_near(&self, id: StationId, half: usize) -> impl Iterator<Item = &(Index, Vec<Index>)> {
+        let (layout, index) = (&self.cells.layout, self.cells.index(id));
+        let design = layout.fence().design;
+        let within_m = design.reach_m + 2.0 * design.range_m;
+        (self.loans[half % self.cells.colours()].iter())
+            .filter(move |it| index.is_some_and(|own| layout.fence().path_m(own, it.0) < within_m))
+    }
+
+    fn may_reach(&self, path: &RadioPath, half: usize) -> bool {
         // A raise is rounded to a step.
         let step_db = self.cells.layout.fence().design.step_db;
         let raised = range_ratio(RAISES_DB[RAISES_DB.len() - 1] + step_db);
         self.cells.index(path.station).is_none()
-            || raised * f64::from(self.cover(path.station, colour)) >= f64::from(path.needs)
-            || self.cell_of(path.station, colour).is_some()
+            || raised * f64::from(self.cover(path.station, half)) >= f64::from(path.needs)
+            || self.cell_of(path.station, half).is_some()
+            || self.loans_near(path.station, half).next().is_some()
             || self.has(Control::StaleRelay) && !self.lives.never_fails(path.station)
     }
 
-    /// Keeps the voices of each station in each colour in which it `is_heard`.
+    /// Keeps the voices of each station in each half in which it `is_heard`.
     pub fn play(&mut self, mesh: &Mesh, is_heard: &dyn Fn(StationId, usize) -> bool) {
         let (cells, layout) = (self.cells, &self.cells.layout);
         let mut heard: BTreeMap<Index, Vec<usize>> = BTreeMap::new();
         let mut listeners = BTreeSet::new();
         for index in 0..layout.shape().stations as Index {
-            for colour in (0..cells.colours()).filter(|&it| is_heard(cells.id(index), it)) {
-                heard.entry(index).or_default().push(colour);
-                listeners.extend(self.cell_of(cells.id(index), colour));
+            for half in (0..cells.halves()).filter(|&it| is_heard(cells.id(index), it)) {
+                heard.entry(index).or_default().push(half);
+                listeners.extend(self.cell_of(cells.id(index), half));
+                for (lender, borrowers) in self.loans_near(cells.id(index), half) {
+                    listeners.extend(borrowers.iter().chain([lender]));
+                }
             }
         }
         let crowd = |&listener: &Index| self.crowd(mesh, listener, is_heard);
@@ -185,7 +207,14 @@ impl<'a> CellRun<'a> {
         let rolls = listeners
             .iter()
             .flat_map(|&it| &cells.rolls[usize::from(it)]);
-        let played = rolls.chain(&listeners).chain(heard.keys()).copied();
+        // One that is not played seems to be down, and would lend its halves.
+        let colours = BTreeSet::from_iter(heard.values().flatten().map(|it| it % cells.colours()));
+        let owners = colours.into_iter().flat_map(|it| layout.open(it));
+        let played = rolls
+            .chain(&listeners)
+            .chain(heard.keys())
+            .chain(owners)
+            .copied();
         let rng = &mut self.subject.draws("cells", self.run);
         let mut fixed = Fixed::new(cells, self.outset, self.run, played, rng);
         let ghosts = self.has(Control::NoRollCall) || self.has(Control::DeadListener);
@@ -215,7 +244,7 @@ impl<'a> CellRun<'a> {
                 continue;
             };
             fixed.begin(block);
-            for (&index, colours) in &heard {
+            for (&index, halves) in &heard {
                 let mut plan = fixed.plan(index);
                 self.plant(&mut plan, index, opening, &fixed, rng);
                 let (id, outset, share) = (cells.id(index), self.outset, self.cover_share);
@@ -223,11 +252,12 @@ impl<'a> CellRun<'a> {
                     (f64::from(outset.range(index, step)) * if is_frame { 1.0 } else { share })
                         as u16
                 };
-                for &colour in colours {
+                for &half in halves {
+                    let cell = fixed.scheduler(index).calls_for(half);
                     self.keep(
                         id,
-                        (opening, colour),
-                        self.cell_of(id, colour),
+                        (opening, half),
+                        cell.or(self.cell_of(id, half)),
                         &plan,
                         range,
                     );
@@ -238,13 +268,9 @@ impl<'a> CellRun<'a> {
             for crowd in &mut crowds {
                 for (id, plan) in crowd.plans(block, &fixed.draws) {
                     let range = |(), is_frame| full * u16::from(is_frame || has_noise);
-                    self.keep(
-                        id,
-                        (opening, crowd.colour),
-                        Some(crowd.listener),
-                        &plan,
-                        range,
-                    );
+                    for half in crowd.halves() {
+                        self.keep(id, (opening, half), Some(crowd.listener), &plan, range);
+                    }
                 }
             }
         }
@@ -257,16 +283,18 @@ impl<'a> CellRun<'a> {
         listener: Index,
         is_heard: &dyn Fn(StationId, usize) -> bool,
     ) -> Option<Crowd<'a>> {
-        let (colour, stations) = (
-            self.cells.layout.colour(listener)?,
-            &self.subject.scenario.stations,
-        );
+        let (layout, stations) = (&self.cells.layout, &self.subject.scenario.stations);
+        let lends = |&it: &usize| self.loans[it].iter().any(|it| it.1.contains(&listener));
+        let colours = (0..self.cells.colours())
+            .filter(lends)
+            .chain(layout.colour(listener));
+        let mut halves = colours.flat_map(|it| layout.halves(it));
         // No invitation is meant to go as far as a rover is heard.
         let swing = range_ratio(2.0 * self.subject.conditions.swing);
         let furthest_m = mesh.range_m * swing * self.invitation_share();
         let mut paths = mesh.paths_within(self.cells.id(listener), furthest_m);
         paths.retain(|it| stations[usize::from(it.station)].is_free_rover());
-        let matters = paths.iter().any(|it| is_heard(it.station, colour));
+        let matters = halves.any(|half| paths.iter().any(|it| is_heard(it.station, half)));
         matters.then(|| Crowd::new(self.subject, listener, paths))
     }
 
@@ -280,6 +308,7 @@ impl<'a> CellRun<'a> {
 
     fn invite(&self, crowd: &mut Crowd, fixed: &Fixed, block: &Block, lives: &Lives) {
         let (listener, id) = (crowd.listener, self.cells.id(crowd.listener));
+        crowd.borrowed = fixed.scheduler(listener).borrowed();
         for (slot, act) in (block.first_slot..).zip(fixed.plan(listener)) {
             if let Act::Frame(step) = act {
                 let range = f64::from(self.outset.range(listener, step)) * self.invitation_share();
@@ -311,8 +340,8 @@ impl<'a> CellRun<'a> {
         let call_if = |calls: bool| call.filter(|_| calls).map_or(Act::Sleep, Act::Frame);
         let is_down = |index| self.lives.on_air[usize::from(cells.id(index))] == 0;
         for (offset, act) in plan.iter_mut().enumerate() {
-            let (round, colour) = (offset / cells.colours(), offset % cells.colours());
-            let cell = self.cell_of(cells.id(index), colour);
+            let (round, half) = (offset / cells.colours(), offset % cells.halves());
+            let cell = self.cell_of(cells.id(index), half);
             let cell = cell.filter(|_| !matches!(act, Act::Noise(_)));
             *act = match (control, cell) {
                 (Control::StaleRelay, _) if is_down(index) => match rng.random_ratio(1, 8) {
@@ -343,11 +372,11 @@ impl<'a> CellRun<'a> {
         }
     }
 
-    /// Adds one colour's slots of a plan to a station's voices. `range` is that of a frame or of noise.
+    /// Adds one half's slots of a plan to a station's voices. `range` is that of a frame or of noise.
     fn keep<Power: Copy>(
         &mut self,
         station: StationId,
-        (opening, colour): (&Opening, usize),
+        (opening, half): (&Opening, usize),
         cell: Option<Index>,
         plan: &[Act<Power>],
         range: impl Fn(Power, bool) -> u16,
@@ -355,19 +384,18 @@ impl<'a> CellRun<'a> {
         let cells = self.cells;
         let acts = plan[..self.slots_on_air(station, opening)].iter();
         let voices = &mut self.voices[usize::from(station)];
-        for (round, &act) in acts.skip(colour).step_by(cells.colours()).enumerate() {
+        for (round, &act) in acts.skip(half).step_by(cells.halves()).enumerate() {
             let (Act::Frame(power) | Act::Noise(power)) = act else {
                 continue;
             };
             let is_frame = matches!(act, Act::Frame(_));
             let range = range(power, is_frame);
-            let is_same =
-                |it: &Voice| (it.colour, it.range, it.is_frame) == (colour, range, is_frame);
+            let is_same = |it: &Voice| (it.half, it.range, it.is_frame) == (half, range, is_frame);
             let voice = match voices.iter().rposition(is_same) {
                 Some(found) => &mut voices[found],
                 None => voices.push_mut(Voice {
                     station,
-                    colour,
+                    half,
                     range,
                     is_frame,
                     cell: cell.filter(|_| is_frame || cells.index(station).is_none()),

@@ -4,8 +4,9 @@
 //! real ones ever may: each seeks one in every cell that invites it, and the first has a
 //! blob.
 
+use itertools::Itertools;
 use quiet_mesh_core::fence::Index;
-use quiet_mesh_core::fence::access::{Act, CellDraws, RoverScheduler, Turns};
+use quiet_mesh_core::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
 use quiet_mesh_core::fence::timetable::{Block, Stage};
 use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::RadioPath;
@@ -19,7 +20,8 @@ const FEW_NUMBERS: u16 = 4;
 pub(super) struct Crowd<'a> {
     cells: &'a Cells,
     pub listener: Index,
-    pub colour: usize,
+    colour: usize,
+    pub borrowed: Borrowed<()>,
     /// The listener whose draws they follow.
     drawn_for: Index,
     /// Each with its path from the listener.
@@ -49,6 +51,7 @@ impl<'a> Crowd<'a> {
             cells,
             listener,
             colour: cells.layout.colour(listener).expect("it listens"),
+            borrowed: Borrowed::default(),
             drawn_for: listener * Index::from(control != Some(Control::SharedLevel)),
             rover_schedulers: paths.into_iter().map(rover_scheduler).collect(),
             heard: Vec::new(),
@@ -60,8 +63,13 @@ impl<'a> Crowd<'a> {
     pub fn invite(&mut self, block: &Block, reaches: impl Fn(&RadioPath) -> bool) {
         self.admitted = self.heard.len().min(self.cells.timetable.reservations());
         for (_, rover_scheduler) in self.rover_schedulers.iter_mut().filter(|it| reaches(&it.0)) {
-            rover_scheduler.invite(block, self.colour, self.drawn_for, 0);
+            rover_scheduler.invite(block, (self.colour, self.borrowed), self.drawn_for, 0);
         }
+    }
+
+    pub fn halves(&self) -> impl Iterator<Item = usize> {
+        let borrowed = self.borrowed.iter().flatten().map(|it| it.0.into());
+        (self.cells.layout.halves(self.colour).into_iter()).chain(borrowed)
     }
 
     /// The plans of those that take part in a block.
@@ -87,7 +95,8 @@ impl<'a> Crowd<'a> {
             Some((path.station, plan))
         };
         let plans = Vec::from_iter(self.rover_schedulers.iter().filter_map(plan));
-        for offset in (self.colour..block.slots).step_by(self.cells.colours()) {
+        let offsets = |half| (half..block.slots).step_by(self.cells.halves());
+        for offset in self.halves().flat_map(offsets).sorted() {
             let mut speakers = plans.iter().filter(|it| it.1[offset] == Act::Frame(()));
             if let (Some((id, _)), None) = (speakers.next(), speakers.next())
                 && !self.heard.contains(id)

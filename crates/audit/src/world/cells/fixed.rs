@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, OnceCell};
 
-use quiet_mesh_core::fence::access::{Act, CellDraws};
+use quiet_mesh_core::fence::access::{Act, CellDraws, RelayScheduler};
 use quiet_mesh_core::fence::timetable::{Block, Law, Round};
 use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Text, VoterEntry};
 use quiet_mesh_core::fence::{Index, LinkEstimates, Step};
@@ -105,6 +105,12 @@ impl<'a> Fixed<'a> {
     pub fn plan(&self, station: Index) -> Vec<Act<Step>> {
         let relay = self.relays[usize::from(station)].as_ref();
         relay.map_or_else(Vec::new, |it| it.plan(&self.draws))
+    }
+
+    /// That of a station that is played.
+    pub fn scheduler(&self, station: Index) -> &RelayScheduler {
+        let relay = self.relays[usize::from(station)].as_ref();
+        relay.expect("it is played").scheduler()
     }
 
     /// Plays a block in which they speak to each other.

@@ -85,6 +85,13 @@ impl Lives {
         is_cut_short.then_some((!heard & ALL_PARTS, is_sudden))
     }
 
+    /// Whether others may take a station to be down as the raises begin.
+    pub(in crate::world) fn may_be_missed(&self, cells: &Cells, station: StationId) -> bool {
+        let raises = cells.first_slot(Stage::Raises, 0);
+        self.running[usize::from(station)] < raises
+            || self.cuts.iter().any(|it| it.0.start < raises)
+    }
+
     /// Whether a station is on the air from start to end.
     pub(in crate::world) fn never_fails(&self, station: StationId) -> bool {
         self.on_air[usize::from(station)] == Slot::MAX

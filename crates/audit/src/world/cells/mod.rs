@@ -24,7 +24,7 @@ pub(super) use lives::Lives;
 pub(super) use outset::Outset;
 pub(super) use season::Season;
 
-/// A set of one colour's slots. The first part is the start of the contests, when most rovers
+/// A set of the slots in one half of a colour's. The first part is the start of the contests, when most rovers
 /// contend, and the others are their second quarter, their second half and the blobs.
 pub(crate) type Beats = Vec<Slots>;
 
@@ -35,7 +35,7 @@ pub(crate) struct Cells {
     pub timetable: Arc<Timetable>,
     /// Each station's index in the fence, if it has one.
     pub indices: Vec<Option<Index>>,
-    /// By index and colour, the listener in whose cell a station may call.
+    /// By index and colour, the listener in whose cell a station may call while that one is up.
     pub calls_for: Vec<Vec<Option<Index>>>,
     /// By index, the stations that answer a listener.
     pub rolls: Vec<Vec<Index>>,
@@ -44,7 +44,7 @@ pub(crate) struct Cells {
     pub words: usize,
 }
 
-/// A block in which cells are open. The colours take turns, so each **round** has a slot for each.
+/// A block in which cells are open. The halves of the colours take turns, so each **round** has a slot for each.
 pub(crate) struct Opening {
     pub block: Block,
     pub part: usize,
@@ -84,7 +84,7 @@ impl Cells {
                 part,
                 first_round: rounds[part],
             });
-            rounds[part] += block.slots / shape.colours;
+            rounds[part] += block.slots.div_ceil(2 * shape.colours);
         }
         let mut indices = vec![None; scenario.stations.len()];
         let mut calls_for = vec![vec![None; shape.colours]; shape.stations];
@@ -112,6 +112,10 @@ impl Cells {
 
     pub fn colours(&self) -> usize {
         self.layout.shape().colours
+    }
+
+    pub fn halves(&self) -> usize {
+        2 * self.colours()
     }
 
     pub fn id(&self, index: Index) -> StationId {

@@ -9,13 +9,14 @@
 mod detour;
 #[cfg(test)]
 mod golden;
+mod loans;
 mod random_stream;
 mod relay_scheduler;
 mod roll_call;
 mod rover_scheduler;
 pub(crate) mod upkeep;
 
-pub use super::frames::Reply;
+pub use super::frames::{Borrowed, Reply};
 pub use random_stream::{CellDraws, KeyedStream, StreamOwner};
 pub use relay_scheduler::{Appointment, CallRequest, RelayScheduler};
 pub use roll_call::RollCall;

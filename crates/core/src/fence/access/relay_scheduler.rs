@@ -5,7 +5,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::detour::detour;
-use super::{Act, CellDraws, RollCall};
+use super::loans::{Loan, Loans, likely_callers};
+use super::{Act, Borrowed, CellDraws, RollCall};
 use crate::Slot;
 use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, POOLERS, Stage, Timetable};
 use crate::fence::{Answer, Caller, Cell, Index, LinkEstimates, Opening, Step};
@@ -24,6 +25,8 @@ pub struct CallRequest {
     pub nth: u8,
     /// How loudly it calls.
     pub call: Step,
+    /// The same in the halves that the listener has borrowed.
+    pub borrowed: Borrowed<Step>,
 }
 
 /// Where an acceptor stands on its list.
@@ -43,9 +46,11 @@ pub struct RelayScheduler {
     salt: u64,
     /// As the run began. Every step of the run follows from these, so a cover keeps to its promise.
     link_estimates: LinkEstimates,
-    /// By colour: as it answered, and the steps that it has since added.
+    /// By half. Once the `loans` are known, as the raises begin, none falls.
     covers: Vec<Option<Step>>,
-    added: Vec<u8>,
+    loans: Option<Loans>,
+    /// The same, less those in which a borrower may need it. It is empty until then.
+    promise: Vec<Option<Step>>,
     /// The raises that listeners have asked for, its own too. None falls in a run.
     asked: BTreeMap<Index, u8>,
     /// Whether it [pleads](Cell::plea) for its own.
@@ -61,11 +66,12 @@ pub struct RelayScheduler {
 /// All that rests on the roll call.
 #[derive(Clone, Default)]
 struct Pledges {
-    /// What each station has added to its cover over this one's cell.
-    added: BTreeMap<Index, u8>,
+    /// The covers that each station of its roll has promised, by half.
+    covers: BTreeMap<Index, Vec<Option<Step>>>,
     opening: Option<Opening>,
+    borrowed: Borrowed<Opening>,
     acknowledged: Vec<Index>,
-    /// By colour.
+    /// By half, each with its step for that.
     call_requests: BTreeMap<usize, CallRequest>,
 }
 
@@ -76,13 +82,11 @@ impl RelayScheduler {
         (station, salt): (Index, u64),
         link_estimates: LinkEstimates,
     ) -> RelayScheduler {
-        let cover = |it| {
-            (link_estimates.cover(layout.open(it), |_| 0))
-                .filter(|_| layout.colour(station) != Some(it))
-        };
+        let cover = |it| link_estimates.cover(layout.open(it), |_| 0);
         RelayScheduler {
-            covers: (0..layout.shape().colours).map(cover).collect(),
-            added: vec![0; layout.shape().colours],
+            covers: Vec::from_iter((0..layout.shape().colours).map(cover)).repeat(2),
+            loans: None,
+            promise: Vec::new(),
             asked: BTreeMap::new(),
             pleads: false,
             roll_call: RollCall::missed(layout.clone(), station),
@@ -106,37 +110,115 @@ impl RelayScheduler {
         if (block.stage, block.nth) == (Stage::Raises, 0) {
             self.roll_call.miss_the_silent();
         }
-        if block.stage == Stage::Raises {
-            let asked = |it| self.asked.get(&it).copied().unwrap_or(0);
-            for (colour, (added, cover)) in self.added.iter_mut().zip(&self.covers).enumerate() {
-                let raised = self.link_estimates.cover(layout.open(colour), asked);
-                *added = raised
-                    .zip(*cover)
-                    .map_or(0, |(Step(raised), Step(cover))| raised - cover);
-            }
-        }
         let deciding = match layout.shape().callers {
             1 => Stage::Invitations,
             _ => Stage::CallRequests,
         };
-        if block.stage == Stage::Verdicts {
-            if let Some((cell, deaf)) = self.cell(|_, answer| answer) {
-                let (raise, plea) = (cell.best_raise(deaf).max(self.raise()), cell.plea(deaf));
-                self.pleads = plea.is_some();
-                self.asked.insert(station, plea.unwrap_or(raise));
-            }
-        } else if block.stage == deciding {
-            let cell = self.cell(|station, answer| {
-                let headroom = self.pledges.added.get(&station).copied().unwrap_or(0);
-                Answer { headroom, ..answer }
-            });
-            self.pledges.opening = cell.and_then(|(cell, deaf)| {
-                // One that was silent in the raises has likely died, so it is the last to be asked to call.
-                let silent = bits(cell.roll(), |it| !self.pledges.added.contains_key(&it));
-                let open = |last| cell.open_at(self.raise(), last).ok();
-                open(deaf | silent).or_else(|| open(deaf))
-            });
+        // A loan further along may have taken some of the covers that it expected.
+        let is_short = |(&it, _): (&Index, _)| {
+            (self.roll_call.answer_of(it))
+                .is_some_and(|answer| self.expected(it, answer) != Some(answer))
+        };
+        if block.stage == Stage::Verdicts
+            || (block.stage, block.nth) == (Stage::Raises, 1)
+                && self.pledges.covers.iter().any(is_short)
+        {
+            self.ask();
         }
+        if block.stage == Stage::Raises {
+            self.raise_covers();
+        } else if block.stage == deciding {
+            self.decide();
+        }
+    }
+
+    fn ask(&mut self) {
+        let open = self
+            .layout
+            .colour(self.station)
+            .map(|it| self.layout.open(it));
+        if let Some((cell, deaf)) = open.and_then(|it| self.cell(it, |a, b| self.expected(a, b))) {
+            let (raise, plea) = (cell.best_raise(deaf), cell.plea(deaf));
+            self.pleads = plea.is_some();
+            (self.asked).insert(self.station, plea.unwrap_or(raise).max(self.raise()));
+        }
+    }
+
+    /// The `answer` of a `station`, unless that has since promised less.
+    fn expected(&self, station: Index, answer: Answer) -> Option<Answer> {
+        let Some(promised) = self.promised_to_own(station) else {
+            return Some(answer).filter(|_| !self.pledges.covers.contains_key(&station));
+        };
+        Some(if promised < answer.cover {
+            answer.covering(promised)
+        } else {
+            answer
+        })
+    }
+
+    /// The quieter of the covers that `station` has promised in the halves of this one's colour.
+    fn promised_to_own(&self, station: Index) -> Option<Step> {
+        let halves = self.layout.halves(self.layout.colour(self.station)?);
+        (halves.into_iter().map(|it| self.promised(station, it))).min()?
+    }
+
+    fn promised(&self, station: Index, half: usize) -> Option<Step> {
+        self.pledges.covers.get(&station)?[half]
+    }
+
+    fn raise_covers(&mut self) {
+        let layout = &self.layout;
+        let loans =
+            (self.loans).get_or_insert_with(|| Loans::after(&self.roll_call, layout, self.station));
+        let asked = |it| self.asked.get(&it).copied().unwrap_or(0);
+        for (half, cover) in self.covers.iter_mut().enumerate() {
+            *cover = self.link_estimates.cover(&loans.open(layout, half), asked);
+        }
+        self.promise.clone_from(&self.covers);
+        for half in (loans.kept_free(layout, self.station)).flat_map(|it| layout.halves(it)) {
+            self.promise[half] = None;
+        }
+    }
+
+    fn decide(&mut self) -> Option<()> {
+        let open = self.layout.open(self.layout.colour(self.station)?);
+        let promised = |it, answer: Answer| Some(answer.covering(self.promised_to_own(it)?));
+        let (cell, deaf) = self.cell(open, promised)?;
+        let own = cell.open_at(self.raise(), deaf).ok()?;
+        self.pledges.opening = Some(own);
+        let loans = self.loans.as_ref()?;
+        let borrow = |it: Loan| Some((it.half as u8, self.borrow(it, loans, &own)?));
+        let borrowed = Vec::from_iter(loans.to(self.station).filter_map(borrow));
+        self.pledges.borrowed = core::array::from_fn(|it| borrowed.get(it).copied());
+        Some(())
+    }
+
+    /// How its cell opens in the half of a `loan`, if that can be with the invitation and the callers of its `own`.
+    fn borrow(&self, loan: Loan, loans: &Loans, own: &Opening) -> Option<Opening> {
+        let (layout, heard) = (&self.layout, &self.pledges.covers);
+        let callers = |it: &Opening| Vec::from_iter(it.callers().iter().map(|it| it.station));
+        let own_callers = callers(own);
+        // A neighbour that promises a cover there takes the lender to be up, and might call for it.
+        let mut near = likely_callers(layout, self.station).chain(own_callers.iter().copied());
+        if heard.contains_key(&loan.lender) || near.any(|it| self.promised(it, loan.half).is_some())
+        {
+            return None;
+        }
+        let owners = layout.open(layout.colour(loan.lender)?);
+        let is_near =
+            |&&it: &&Index| layout.apart_m(it, self.station) < 3.0 * layout.fence().design.reach_m;
+        let standbys =
+            (owners.iter().filter(is_near)).flat_map(|&it| layout.fence().standby(it, owners));
+        let may_call = Vec::from_iter(standbys);
+        let promised = |it, answer: Answer| match own_callers.contains(&it) {
+            true => Some(answer),
+            false if may_call.contains(&it) => None,
+            false => Some(answer.covering(self.promised(it, loan.half)?)),
+        };
+        let (cell, deaf) = self.cell(&loans.open(layout, loan.half), promised)?;
+        let opening = cell.open_at(own.raise, deaf).ok()?;
+        (opening.invitation >= own.invitation && callers(&opening) == own_callers)
+            .then_some(opening)
     }
 
     /// Takes its `link_estimates` as its fix has left them, before it has planned the roll call that has begun.
@@ -153,23 +235,23 @@ impl RelayScheduler {
         self.roll_call = RollCall::new(self.layout.clone(), self.station, &self.link_estimates);
     }
 
-    /// Its cell with the answers as they are `promised`, and a bit for each station that is deaf.
-    fn cell(&self, promised: impl Fn(Index, Answer) -> Answer) -> Option<(Cell, u32)> {
-        let colour =
-            (self.layout.colour(self.station)).filter(|_| !self.link_estimates.has_moved())?;
-        let answer = |it| Some(promised(it, self.roll_call.answer_of(it)?));
+    /// Its cell while `open` are open, with the answers as they are `promised`, and a bit for each station that is deaf.
+    fn cell(
+        &self,
+        open: &[Index],
+        promised: impl Fn(Index, Answer) -> Option<Answer>,
+    ) -> Option<(Cell, u32)> {
+        if self.link_estimates.has_moved() {
+            return None;
+        }
+        let answer = |it| promised(it, self.roll_call.answer_of(it)?);
         let roll = self
             .layout
             .roll(self.station)
             .iter()
             .map(|&(station, _)| station)
             .collect();
-        let cell = (self.layout.fence()).cell_with_roll(
-            roll,
-            self.station,
-            self.layout.open(colour),
-            answer,
-        );
+        let cell = (self.layout.fence()).cell_with_roll(roll, self.station, open, answer);
         let deaf = bits(cell.roll(), |it| self.roll_call.is_deaf(it));
         let listeners = Vec::from_iter(
             self.layout
@@ -203,9 +285,9 @@ impl RelayScheduler {
         }
     }
 
-    /// The steps that it has added to each colour's cover.
-    pub fn added(&self) -> &[u8] {
-        &self.added
+    /// The cover that it promises in each half, once the raises have begun.
+    pub fn promise(&self) -> &[Option<Step>] {
+        &self.promise
     }
 
     /// The run's roll call.
@@ -218,13 +300,9 @@ impl RelayScheduler {
         &mut self.roll_call
     }
 
-    /// The start of `station` that answered the roll call is still up, and has `added` these.
-    pub fn hear_added(&mut self, station: Index, mut added: impl Iterator<Item = u8>) {
-        let own = self
-            .layout
-            .colour(self.station)
-            .and_then(|it| added.nth(it));
-        self.pledges.added.extend(own.map(|it| (station, it)));
+    /// The start of `station` that answered the roll call is still up, and promises these `covers`.
+    pub fn hear_promise(&mut self, station: Index, covers: Vec<Option<Step>>) {
+        self.pledges.covers.insert(station, covers);
     }
 
     /// How its cell opens, if its callers acknowledge.
@@ -232,14 +310,64 @@ impl RelayScheduler {
         self.pledges.opening.as_ref()
     }
 
-    /// It calls for one listener of a colour, in place of its cover.
-    pub fn hear_call_request(&mut self, call_request: CallRequest) {
-        if let Some(colour) = self.layout.colour(call_request.listener) {
-            self.pledges
-                .call_requests
-                .entry(colour)
-                .or_insert(call_request);
+    /// The halves in which it also opens, once they have.
+    pub fn borrowed(&self) -> Borrowed<()> {
+        (self.pledges.borrowed).map(|it| Some((it.filter(|it| self.has_callers(&it.1))?.0, ())))
+    }
+
+    fn has_callers(&self, opening: &Opening) -> bool {
+        let has_acknowledged = |it: &&Caller| self.pledges.acknowledged.contains(&it.station);
+        opening.callers().iter().filter(has_acknowledged).count() >= opening.fewest_callers.into()
+    }
+
+    /// Each of its callers, and what that is told.
+    pub fn call_requests(&self) -> Option<impl Iterator<Item = (Index, CallRequest)>> {
+        let request = |(nth, caller): (usize, &Caller)| {
+            let step = |(half, it): (u8, Opening)| (half, it.callers()[nth].call);
+            let request = CallRequest {
+                listener: self.station,
+                salt: self.salt,
+                nth: 1 + nth as u8,
+                call: caller.call,
+                borrowed: self.pledges.borrowed.map(|it| it.map(step)),
+            };
+            (caller.station, request)
+        };
+        Some(self.opening()?.callers().iter().enumerate().map(request))
+    }
+
+    /// It calls for one listener in a half, in place of its cover. One acknowledgement stands for all the
+    /// halves of a request, so it takes all or none.
+    pub fn hear_call_request(&mut self, request: CallRequest) -> Option<()> {
+        let (layout, loans) = (&self.layout, self.loans.as_ref()?);
+        let own = (layout.halves(layout.colour(request.listener)?)).map(|it| (it, request.call));
+        let borrowed = (request.borrowed.iter().flatten()).map(|&(half, call)| (half.into(), call));
+        // A borrower cannot know who else would count on a cover.
+        let is_free = |(half, _): (usize, _)| {
+            self.promise[half].is_none() && !loans.open(layout, half).contains(&self.station)
+        };
+        let calls = own.into_iter().chain(borrowed.clone());
+        let taken = &mut self.pledges.call_requests;
+        (!loans.are_from(request.listener)
+            && borrowed.clone().all(is_free)
+            && calls.clone().all(|(half, _)| !taken.contains_key(&half)))
+        .then(|| taken.extend(calls.map(|(half, call)| (half, CallRequest { call, ..request }))))
+    }
+
+    /// The listener that it calls for in a `half`, which may be itself.
+    pub fn calls_for(&self, half: usize) -> Option<Index> {
+        let own = self.opening_in(half).map(|_| self.station);
+        own.or(self.pledges.call_requests.get(&half).map(|it| it.listener))
+    }
+
+    fn opening_in(&self, half: usize) -> Option<&Opening> {
+        let own = self.opening().filter(|it| self.has_callers(it))?;
+        if self.layout.colour(self.station) == Some(half % (self.covers.len() / 2)) {
+            return Some(own);
         }
+        let mut borrowed = self.pledges.borrowed.iter().flatten();
+        let (_, opening) = borrowed.find(|it| usize::from(it.0) == half)?;
+        self.has_callers(opening).then_some(opening)
     }
 
     /// Takes what `from` has sent in this slot of the acknowledgements.
@@ -287,10 +415,19 @@ impl RelayScheduler {
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
         let first_turn = (block.stage.is_inward()).then(|| layout.first_turns_step(self.station));
         let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
-        let open = self.opening().filter(|it| {
-            let has_acknowledged = |it: &&Caller| self.pledges.acknowledged.contains(&it.station);
-            it.callers().iter().filter(has_acknowledged).count() >= it.fewest_callers.into()
-        });
+        let open = self.opening().filter(|it| self.has_callers(it));
+        let halves = 0..self.covers.len() * usize::from(block.stage.opens_cells());
+        let cells = Vec::from_iter(halves.map(|half| {
+            // Borrowed halves serve only the contests.
+            let serves = |it| {
+                block.stage == Stage::Contest || layout.colour(it) == Some(half % shape.colours)
+            };
+            let call_request = self.pledges.call_requests.get(&half);
+            (
+                self.opening_in(half).filter(|_| serves(self.station)),
+                call_request.filter(|it| serves(it.listener)),
+            )
+        }));
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
         let as_acceptor = |has_turn: &dyn Fn(Appointment) -> bool| {
             (self.acceptor).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
@@ -315,7 +452,6 @@ impl RelayScheduler {
         };
         let act = |offset: usize| {
             let colour = offset % shape.colours;
-            let call_request = self.pledges.call_requests.get(&colour);
             let has_call_slot = |it| layout.call_slot(it) == Some(offset % shape.call_slots);
             match block.stage {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
@@ -350,21 +486,18 @@ impl RelayScheduler {
                     let is_due = layout.echo_slot(self.station) == Some(offset % shape.echo_slots);
                     (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
                 }
-                Stage::Contest | Stage::Blobs => match (open, call_request) {
-                    (Some(open), _) if own_colour == Some(colour) => {
-                        match calls(offset, self.station, self.salt, 0) {
-                            true => Act::Frame(open.call),
-                            false => Act::ListenMuffled(open.raise),
-                        }
-                    }
+                Stage::Contest | Stage::Blobs => match cells[offset % cells.len()] {
+                    (Some(open), _) => match calls(offset, self.station, self.salt, 0) {
+                        true => Act::Frame(open.call),
+                        false => Act::ListenMuffled(open.raise),
+                    },
                     (_, Some(it)) if calls(offset, it.listener, it.salt, it.nth) => {
                         Act::Frame(it.call)
                     }
                     (_, Some(_)) => Act::Sleep,
                     // It has promised none, and its steps are for another place, so they may jam.
                     (_, None) if self.link_estimates.is_fix_elsewhere => Act::Sleep,
-                    (_, None) => self.covers[colour]
-                        .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
+                    (_, None) => self.covers[offset % cells.len()].map_or(Act::Sleep, Act::Noise),
                 },
                 Stage::Pool => as_acceptor(&|it| it.place_among_live == offset % POOLERS),
                 Stage::Offers | Stage::Locks => {

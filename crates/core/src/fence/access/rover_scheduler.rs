@@ -3,7 +3,7 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use super::{Act, CellDraws, KeyedStream, StreamOwner};
+use super::{Act, Borrowed, CellDraws, KeyedStream, StreamOwner};
 use crate::Slot;
 use crate::fence::Index;
 use crate::fence::timetable::{Block, Round, Stage, Timetable, Voice};
@@ -37,6 +37,7 @@ pub enum Turns {
 struct Invitation {
     listener: Index,
     salt: u64,
+    borrowed: Borrowed<()>,
     /// The last block in which the listener was heard.
     heard: Block,
 }
@@ -47,7 +48,7 @@ pub struct RoverScheduler {
     number: u16,
     salt: u64,
     colours: usize,
-    /// By colour, so the rover never follows two laws in one slot.
+    /// By colour.
     invitations: BTreeMap<usize, Invitation>,
     ahead: Vec<(Lot, Vec<Choice>)>,
 }
@@ -60,11 +61,15 @@ struct Lot {
     salt: u64,
     /// The rover's, in the law.
     number: u16,
+    /// The halves that it has beside its colour's.
+    borrowed: Borrowed<()>,
 }
 
 #[derive(Clone, Copy)]
 struct Choice {
+    offset: u32,
     is_of_rovers: bool,
+    is_quiet: bool,
     /// What this rover sends in the round, if it takes part.
     voice: Voice,
 }
@@ -82,21 +87,29 @@ impl RoverScheduler {
     }
 
     /// Takes an invitation or an echo from the start of `listener` that has this `salt`.
-    pub fn invite(&mut self, block: &Block, colour: usize, listener: Index, salt: u64) {
-        let heard = *block;
-        (self.invitations).insert(
-            colour,
-            Invitation {
-                listener,
-                salt,
-                heard,
-            },
-        );
+    pub fn invite(
+        &mut self,
+        block: &Block,
+        (colour, borrowed): (usize, Borrowed<()>),
+        listener: Index,
+        salt: u64,
+    ) {
+        let invitation = Invitation {
+            listener,
+            salt,
+            borrowed,
+            heard: *block,
+        };
+        self.invitations.insert(colour, invitation);
     }
 
-    /// The listener whose cell it is in at this `offset` of a contest or the blobs.
+    /// The listener whose cell it is in at this `offset` of a contest or the blobs. There is only one, so the
+    /// rover never follows two laws in a slot.
     pub fn listener_at(&self, offset: usize) -> Option<Index> {
-        Some(self.invitations.get(&(offset % self.colours))?.listener)
+        let half = Some(((offset % (2 * self.colours)) as u8, ()));
+        let borrower = || (self.invitations.values()).find(|it| it.borrowed.contains(&half));
+        let owner = self.invitations.get(&(offset % self.colours));
+        Some(owner.or_else(borrower)?.listener)
     }
 
     /// What the rover does in each slot of a contest or the blobs. It is asked for its `turns` in the cell
@@ -108,7 +121,7 @@ impl RoverScheduler {
         draws: &dyn CellDraws,
         turns: impl Fn(Index, u64) -> Option<Turns>,
     ) -> Vec<Act<()>> {
-        let mut plan = vec![Act::Sleep; block.slots];
+        let (mut plan, mut end) = (vec![Act::Sleep; block.slots], block.slots);
         for (&colour, it) in &self.invitations {
             let next = it.heard.nth + 1;
             let first = if it.heard.stage == Stage::Echoes {
@@ -130,28 +143,27 @@ impl RoverScheduler {
                 .iter()
                 .find_map(|(drawn, choices)| (*drawn == lot).then(|| choices.clone()));
             let choices = ahead.or_else(|| self.choices(timetable, block, draws, colour, lot));
-            let (offsets, mut turn) = ((colour..).step_by(self.colours), 0);
-            for (
-                offset,
-                Choice {
-                    is_of_rovers,
-                    voice,
-                },
-            ) in offsets.zip(choices.unwrap_or_default())
-            {
+            let mut turn = 0;
+            for choice in choices.unwrap_or_default() {
                 let takes_part = match turns {
                     Turns::Shared { reservation } => turn % timetable.reservations() == reservation,
                     Turns::Some { own, cycle } => own >> (turn % cycle) & 1 == 1,
                     Turns::Contending | Turns::Granted => true,
                 };
-                plan[offset] = match voice {
+                let offset = choice.offset as usize;
+                plan[offset] = match choice.voice {
                     Voice::Frame if takes_part => Act::Frame(()),
                     Voice::Noise if takes_part => Act::Noise(()),
                     Voice::Frame | Voice::Noise | Voice::Silent => Act::Sleep,
                 };
-                turn += usize::from(is_of_rovers);
+                if turns == Turns::Contending && choice.voice == Voice::Frame && choice.is_quiet {
+                    end = end.min(offset + 1);
+                }
+                turn += usize::from(choice.is_of_rovers);
             }
         }
+        // Once it has likely been heard, it leaves the rest of the contest to others.
+        plan[end..].fill(Act::Sleep);
         plan
     }
 
@@ -167,7 +179,11 @@ impl RoverScheduler {
 
     fn lot(&self, block: &Block, to: &Invitation, contends: bool) -> Lot {
         let number = if contends { self.number } else { 0 };
+        let is_its = |&(half, ()): &(u8, ())| {
+            block.stage == Stage::Contest && self.listener_at(half.into()) == Some(to.listener)
+        };
         Lot {
+            borrowed: to.borrowed.map(|it| it.filter(is_its)),
             block: block.index,
             listener: to.listener,
             salt: to.salt,
@@ -186,6 +202,7 @@ impl RoverScheduler {
             listener,
             salt,
             number,
+            borrowed,
             ..
         }: Lot,
     ) -> Option<Vec<Choice>> {
@@ -198,10 +215,16 @@ impl RoverScheduler {
             let is_of_rovers = matches!(round, Round::Rovers { .. });
             let voice = law.voice(round, number.into(), own);
             Some(Choice {
+                offset: offset as u32,
                 is_of_rovers,
+                is_quiet: law.is_quiet(round),
                 voice,
             })
         };
-        ((colour..block.slots).step_by(self.colours).map(choice)).collect()
+        let of_half = |&(half, ()): &(u8, ())| (half.into()..block.slots).step_by(2 * self.colours);
+        let own = (colour..block.slots).step_by(self.colours);
+        (own.chain(borrowed.iter().flatten().flat_map(of_half))
+            .map(choice))
+        .collect()
     }
 }

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use super::ask::Ask;
 use super::blob_share::BlobShare;
 use super::crossings::Gathered;
-use super::format::{Format, STEP, WORD};
+use super::format::{Format, HALF, STEP, WORD};
 use super::frame::{Frame, emit_optional, frame_without_fields, parse_optional};
 use super::naming::{Holdings, Name};
 use super::sign::Sign;
@@ -14,6 +14,29 @@ use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 
 /// The most rovers that one echo names.
 pub(crate) const ECHOED: usize = 5;
+
+/// Something for each half that a listener has borrowed, with that half. It has two neighbours.
+pub type Borrowed<T> = [Option<(u8, T)>; 2];
+const BORROWED: u32 = 2;
+
+fn emit_borrowed<T: Copy>(all: Borrowed<T>, bits: &mut BitWriter, more: fn(T, &mut BitWriter)) {
+    for it in all {
+        emit_optional(it.map(|it| it.0.into()), HALF, bits);
+        it.inspect(|it| more(it.1, bits));
+    }
+}
+
+fn parse_borrowed<T>(
+    format: &Format,
+    bits: &mut BitReader,
+    more: fn(&mut BitReader) -> Result<T, Malformed>,
+) -> Result<Borrowed<T>, Malformed> {
+    let mut next = || {
+        let half = parse_optional(2 * format.colours, HALF, bits)?;
+        half.map(|it| Ok((it as u8, more(bits)?))).transpose()
+    };
+    Ok([next()?, next()?])
+}
 
 /// A listener's frame in the call requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,11 +51,12 @@ pub(crate) struct CallRequests {
 pub(crate) struct Call {
     pub caller: Index,
     pub step: Step,
+    pub borrowed: Borrowed<Step>,
 }
 
 impl Frame for CallRequests {
     fn bits(format: &Format) -> u32 {
-        WORD + (format.callers as u32 - 1) * (Index::BITS + STEP)
+        WORD + (format.callers as u32 - 1) * (Index::BITS + STEP + BORROWED * (HALF + STEP))
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
@@ -40,6 +64,7 @@ impl Frame for CallRequests {
         for call in &self.calls {
             emit_optional(Some(call.caller.into()), Index::BITS, bits);
             bits.put(call.step.0.into(), STEP);
+            emit_borrowed(call.borrowed, bits, |it, bits| bits.put(it.0.into(), STEP));
         }
     }
 
@@ -48,8 +73,12 @@ impl Frame for CallRequests {
         while calls.len() + 1 < format.callers
             && let Some(caller) = parse_optional(format.stations, Index::BITS, bits)?
         {
-            let (caller, step) = (caller as Index, Step(bits.take(STEP)? as u8));
-            calls.push(Call { caller, step });
+            let step = |bits: &mut BitReader| Ok(Step(bits.take(STEP)? as u8));
+            calls.push(Call {
+                caller: caller as Index,
+                step: step(bits)?,
+                borrowed: parse_borrowed(format, bits, step)?,
+            });
         }
         Ok(CallRequests { salt, calls })
     }
@@ -68,24 +97,28 @@ pub(crate) struct Invitation {
     /// That of the acceptors, and what they hold.
     pub name: Name,
     pub holdings: Holdings,
+    /// Its contests go on in these too.
+    pub borrowed: Borrowed<()>,
 }
 
 impl Frame for Invitation {
     fn bits(_: &Format) -> u32 {
-        2 * WORD + Holdings::BITS
+        2 * WORD + Holdings::BITS + BORROWED * HALF
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
         bits.put(self.salt, WORD);
         bits.put(self.name.0, WORD);
         self.holdings.emit(bits);
+        emit_borrowed(self.borrowed, bits, |(), _| ());
     }
 
-    fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
         Ok(Invitation {
             salt: bits.take(WORD)?,
             name: Name(bits.take(WORD)?),
             holdings: Holdings::parse(bits)?,
+            borrowed: parse_borrowed(format, bits, |_| Ok(()))?,
         })
     }
 }

@@ -10,6 +10,8 @@ pub(crate) const PASSES: usize = 3;
 
 /// The widths of the fields that several frames have. A step of power.
 pub(super) const STEP: u32 = 8;
+/// One half of a colour's slots, or none.
+pub(super) const HALF: u32 = 8;
 /// A salt, a name or a digest.
 pub(super) const WORD: u32 = 64;
 /// From the root, in tens of metres.

@@ -22,6 +22,7 @@ mod tests;
 pub use acceptors::{Locked, Offer};
 pub(crate) use ask::Ask;
 pub(crate) use blob_share::{BlobShare, Kind, Label};
+pub use cell::Borrowed;
 pub(crate) use cell::{
     Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
 };

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::format::{Format, HEARD, PASSES, STEP};
+use super::format::{Format, HALF, HEARD, PASSES, STEP};
 use super::frame::{Frame, emit_optional, parse_optional};
 use crate::fence::{MOST_CHANGE, Step};
 use crate::wire::bits::{BitReader, BitWriter, Malformed};
@@ -12,6 +12,9 @@ const CHANGE: u32 = 4;
 const AGE: u32 = 6;
 const LEVEL: u32 = 5;
 
+/// A raise states the quieter cover of each colour, and the louder of so many.
+const LOUDER_HALVES: usize = 4;
+
 /// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
 const AMPLE: u8 = (1 << HEADROOM) - 1;
 
@@ -20,7 +23,7 @@ const AMPLE: u8 = (1 << HEADROOM) - 1;
 pub struct Reply {
     /// Its own step.
     pub sent_at: Step,
-    /// A station that has moved, or has no cover, promises nothing.
+    /// What it expects to promise in the raises. One that has moved, or has no cover, is not counted on.
     pub cover: Option<Step>,
     /// The steps by which it would raise that.
     pub headroom: u8,
@@ -139,25 +142,43 @@ impl Frame for Verdict {
 pub(crate) struct Raise {
     /// The steps by which it asks for its covers to rise.
     pub asked: u8,
-    /// By colour, the steps that it has added to its own covers.
-    pub added: Vec<u8>,
+    /// By half, the cover that it promises. What arrives may be less, and is never more.
+    pub covers: Vec<Option<Step>>,
 }
 
 impl Frame for Raise {
     fn bits(format: &Format) -> u32 {
-        (1 + format.colours as u32) * STEP
+        (1 + format.colours as u32) * STEP + LOUDER_HALVES as u32 * (HALF + STEP)
     }
 
-    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
         bits.put(self.asked.into(), STEP);
-        self.added.iter().for_each(|&it| bits.put(it.into(), STEP));
+        let mut louder = Vec::new();
+        for colour in 0..format.colours {
+            let mut both = [colour, colour + format.colours].map(|it| (self.covers[it], it));
+            both.sort_unstable();
+            let [(least, _), (most, half)] = both;
+            emit_optional(least.map(|it| it.0.min(u8::MAX - 1).into()), STEP, bits);
+            louder.extend(most.filter(|_| most > least).map(|it| (it, half)));
+        }
+        // The loudest cover most.
+        louder.sort_unstable();
+        for cover in (0..LOUDER_HALVES).map(|_| louder.pop()) {
+            emit_optional(cover.map(|it| it.1), HALF, bits);
+            bits.put(cover.map_or(0, |(Step(it), _)| it.into()), STEP);
+        }
     }
 
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        Ok(Raise {
-            asked: bits.take(STEP)? as u8,
-            added: parse_each(format.colours, STEP, bits)?,
-        })
+        let asked = bits.take(STEP)? as u8;
+        let least = parse_each(format.colours, STEP, bits)?.repeat(2);
+        let mut covers = Vec::from_iter(least.iter().map(|it| it.checked_sub(1).map(Step)));
+        for _ in 0..LOUDER_HALVES {
+            let half = parse_optional(covers.len(), HALF, bits)?;
+            let cover = Step(bits.take(STEP)? as u8);
+            half.inspect(|&it| covers[it] = Some(cover));
+        }
+        Ok(Raise { asked, covers })
     }
 }
 

@@ -228,8 +228,12 @@ fn verdict() {
 }
 
 fn raises(format: Format) -> impl Strategy<Value = Raise> {
-    (any::<u8>(), vec(any::<u8>(), format.colours))
-        .prop_map(|(asked, added)| Raise { asked, added })
+    let covers = vec(maybe((0..200u8).prop_map(Step)), format.colours);
+    (any::<u8>(), covers, 0..2 * format.colours).prop_map(|(asked, covers, louder)| {
+        let mut covers = covers.repeat(2);
+        covers[louder] = Some(Step(u8::MAX));
+        Raise { asked, covers }
+    })
 }
 
 fn downs(format: Format) -> impl Strategy<Value = Down> {
@@ -269,7 +273,9 @@ fn raises_and_the_naming_and_the_watch() {
     let (raise, heard) = (
         Raise {
             asked: 4,
-            added: vec![1, 0, 9],
+            covers: [1, 0, 9, 1, 5, 9]
+                .map(|it| (it > 0).then_some(Step(it)))
+                .into(),
         },
         Heard {
             stations: 0x8000_0000_1235,
@@ -289,7 +295,7 @@ fn raises_and_the_naming_and_the_watch() {
         down: down.clone(),
         list: Some(list),
     };
-    pin(raise.clone(), "04010009");
+    pin(raise.clone(), "0402000a0505000000000000");
     pin(heard, "351200000080");
     pin(down, "3512000000800d00");
     pin(
@@ -299,8 +305,8 @@ fn raises_and_the_naming_and_the_watch() {
     );
     pin(
         RaiseAndNaming { raise, naming },
-        "040100093512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa00000000000000000000\
-         000000000000000000000000000000",
+        "0402000a05050000000000003512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa0000\
+         0000000000000000000000000000000000000000000000",
     );
     check(false, raises);
     check(false, |_| self::heard());
@@ -309,6 +315,17 @@ fn raises_and_the_naming_and_the_watch() {
     check(false, |format| {
         (raises(format), namings(format))
             .prop_map(|(raise, naming)| RaiseAndNaming { raise, naming })
+    });
+}
+
+#[test]
+fn a_raise_never_arrives_as_more_than_was_promised() {
+    let covers = |format: Format| vec(maybe(any::<u8>().prop_map(Step)), 2 * format.colours);
+    let cases = formats().prop_flat_map(move |format| (Just(format), covers(format)));
+    for_all(cases, |(format, covers)| {
+        let sent = Raise { asked: 0, covers };
+        let arrived: Raise = parsed(&format, &emitted(&sent, &format, 99).unwrap().0).unwrap();
+        assert!((arrived.covers.iter().zip(&sent.covers)).all(|(arrived, sent)| arrived <= sent));
     });
 }
 
@@ -323,27 +340,30 @@ fn a_frame_of_the_watch_is_no_frame_of_the_naming() {
 
 #[test]
 fn call_requests_and_invitations() {
-    let call = |(caller, step)| Call {
+    let call = |(caller, step, half): (_, _, Option<u8>)| Call {
         caller,
         step: Step(step),
+        borrowed: [half.map(|it| (it, Step(!step))), Some((1, Step(7)))],
     };
     pin(
         CallRequests {
             salt: SALT,
-            calls: vec![call((4, 0x61))],
+            calls: vec![call((4, 0x61, None))],
         },
-        "efcdab8967452301050061000000",
+        "efcdab89674523010500610002070000000000000000",
     );
     pin(
         Invitation {
             salt: SALT,
             name: Name(DIGEST),
             holdings: HOLDINGS,
+            borrowed: [Some((5, ())), None],
         },
-        "efcdab89674523011032547698badcfe2900000001efbe",
+        "efcdab89674523011032547698badcfe2900000001efbe0600",
     );
     check(false, |format| {
-        let calls = (0..format.stations as Index, any::<u8>()).prop_map(call);
+        let half = maybe(0..2 * format.colours as u8);
+        let calls = (0..format.stations as Index, any::<u8>(), half).prop_map(call);
         // A shorter list ends with the padding, which is not written.
         (any::<u64>(), vec(calls, format.callers - 1))
             .prop_map(|(salt, calls)| CallRequests { salt, calls })
@@ -353,6 +373,7 @@ fn call_requests_and_invitations() {
             salt,
             name: Name(name),
             holdings,
+            borrowed: [None, Some((1, ()))],
         })
     });
 }
@@ -733,6 +754,7 @@ fn a_number_that_the_fleet_lacks_is_refused() {
         calls: vec![Call {
             caller: 6,
             step: Step(0),
+            borrowed: [None; 2],
         }],
     });
     refused(Entry {

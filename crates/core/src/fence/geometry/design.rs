@@ -158,3 +158,15 @@ pub struct Answer {
     /// The steps by which that may be raised, and jam no other listener.
     pub headroom: u8,
 }
+
+impl Answer {
+    /// The same from a station that has since promised this `cover`, with any raise.
+    #[must_use]
+    pub fn covering(self, cover: Step) -> Answer {
+        Answer {
+            cover: self.cover.min(cover),
+            headroom: cover.0.saturating_sub(self.cover.0),
+            ..self
+        }
+    }
+}

@@ -25,8 +25,9 @@ const RAISES: usize = 3;
 /// The different entries of voters that all have time to cross. Most runs have two or three.
 const VOTER_ENTRIES: usize = 4;
 
-/// The contests between two reports.
-const CONTESTS_A_REPORT: usize = 5;
+/// The contests between two reports. They count back from the last, since a rover whose listener dies
+/// early contends again.
+const CONTESTS_A_REPORT: usize = 7;
 
 /// A run's blocks.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,7 +102,7 @@ impl Timetable {
         let shape = self.sizing.shape;
         self.open_cells();
         for nth in 0..self.contests {
-            if nth > 0 && nth % CONTESTS_A_REPORT == 0 {
+            if nth > 2 && (self.contests - nth) % CONTESTS_A_REPORT == 1 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
             self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);

@@ -146,6 +146,11 @@ impl Law {
         }
     }
 
+    /// Whether a frame in this round has most likely been heard, in the crowd that the ceiling is for.
+    pub fn is_quiet(&self, round: Round) -> bool {
+        matches!(round, Round::Rovers { level, .. } if level < self.ceiling / 4.0)
+    }
+
     /// The slots for each frame that a post hears.
     pub fn slots_a_frame(&self) -> f64 {
         let callers = (1..=self.callers).map(|size| 1.0 / f64::from(size));

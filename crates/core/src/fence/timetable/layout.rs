@@ -26,6 +26,9 @@ const ECHOES_APART: [f64; 2] = [3.0, 5.0];
 /// In reaches. The same for verdicts, and for the round in which every station has a slot.
 const VERDICTS_APART: f64 = 2.5;
 
+/// In rovers' ranges. A listener that is further from one that is down has too unlike covers to borrow its slots.
+const BORROWERS_APART: f64 = 1.25;
+
 /// A fence, with all that is worked out from it.
 pub struct Layout {
     fence: Fence,
@@ -218,6 +221,28 @@ impl Layout {
     /// The listeners of a colour.
     pub fn open(&self, colour: usize) -> &[Index] {
         &self.open[colour]
+    }
+
+    /// The two halves of a colour's slots. Slots in which cells are open fall to all halves in turn.
+    pub fn halves(&self, colour: usize) -> [usize; 2] {
+        [colour, colour + self.open.len()]
+    }
+
+    /// Those that borrow the halves of a `listener` that is down: its nearest neighbour on each side.
+    pub fn borrowers(&self, listener: Index) -> Vec<Index> {
+        let (design, own) = (self.fence.design, self.colour(listener));
+        let mut near = Vec::from_iter(self.links(listener).iter().copied().filter(|&it| {
+            self.colour(it).zip(own).is_some_and(|(a, b)| a != b)
+                && self.apart_m(it, listener) <= BORROWERS_APART * design.range_m
+                && !design.powers_add
+        }));
+        near.sort_by_key(|&it| self.apart_m(it, listener).to_bits());
+        let is_opposite = |&&it: &&Index| self.apart_m(it, near[0]) > self.apart_m(it, listener);
+        let both = near
+            .first()
+            .into_iter()
+            .chain(near.iter().find(is_opposite));
+        both.copied().collect()
     }
 
     /// The distance between two stations.

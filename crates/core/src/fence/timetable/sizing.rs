@@ -18,8 +18,11 @@ const ROUNDS: usize = 16;
 /// Every fence allows for two contests of this length.
 const QUICK_CONTEST_NS: u64 = 220_000_000;
 
-/// A cell has time for a frame from each rover of a crowd, and a few more. Most camps share themselves
-/// between two cells or three, but a listener that is down may leave one to its neighbour.
+/// A camp has two cells, or one and a half beside a listener that is down. A fleet of more camps than this counts
+/// on that. In any other, one cell has time for a whole crowd.
+const FEW_CAMPS: f64 = 13.0;
+
+/// A cell has time for so many frames beyond its share of a crowd.
 const SPARE_FRAMES: f64 = 4.0;
 
 /// The rovers of a crowd that speak at the ceiling. With fewer the callers take their rounds, and
@@ -92,8 +95,7 @@ pub(super) struct SpreadSize {
 
 /// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
 /// has a single cell. Many camps average out, and most of them share themselves between two.
-fn margin(crowd: usize, rovers: usize) -> f64 {
-    let camps = rovers as f64 / crowd as f64;
+fn margin(crowd: usize, camps: f64) -> f64 {
     SPARE_FRAMES + (7.0 - camps / 2.0).clamp(0.55, 3.0) * libm::sqrt(crowd as f64)
 }
 
@@ -107,8 +109,11 @@ impl Sizing {
     }
 
     pub fn contests(&self) -> usize {
-        let frames = self.reservations.max(LEAST_CROWD);
-        let frames = frames as f64 + margin(frames, self.load.rovers);
+        let crowd = self.reservations.max(LEAST_CROWD);
+        let camps = self.load.rovers as f64 / crowd as f64;
+        // A fence with no callers has no covers either, and lends nothing.
+        let cells = (camps / FEW_CAMPS).clamp(1.0, if self.shape.callers > 1 { 1.5 } else { 1.0 });
+        let frames = (crowd as f64 / cells).max(LEAST_CROWD as f64) + margin(crowd, camps);
         let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
         libm::ceil(frames * slots_a_frame / self.rounds() as f64) as usize
     }

@@ -10,7 +10,7 @@ use super::grant::COPIES;
 use super::spread::{self, Text};
 use crate::Discard;
 use crate::fence::Index;
-use crate::fence::access::{Act, CellDraws, RoverScheduler, Turns};
+use crate::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
 use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{Binding, Block, Layout, Timetable};
@@ -59,6 +59,7 @@ struct Cell {
     salt: u64,
     name: Name,
     holdings: Holdings,
+    borrowed: Borrowed<()>,
     has_room: bool,
     granted: Vec<usize>,
     /// The rover's reservation, and which echo it last heard.
@@ -291,10 +292,10 @@ impl Rover {
         Ok(())
     }
 
-    /// Lets it speak in the cell of the start of `listener` that has this `salt`. A guard has none.
-    fn invite(&mut self, listener: Index, salt: u64) -> Result<(), Discard> {
+    /// Lets it speak in the `cell` of `listener`. A guard has none.
+    fn invite(&mut self, listener: Index, cell: Cell) -> Result<(), Discard> {
         let colour = self.layout.colour(listener).ok_or(Discard::OutOfRange)?;
-        (self.rover_scheduler).invite(&self.block, colour, listener, salt);
+        (self.rover_scheduler).invite(&self.block, (colour, cell.borrowed), listener, cell.salt);
         Ok(())
     }
 
@@ -307,17 +308,19 @@ impl Rover {
             salt,
             name,
             holdings,
+            borrowed,
         } = invitation;
-        self.invite(from, salt)?;
         let cell = Cell {
             salt,
             name,
             holdings,
+            borrowed,
             has_room: false,
             granted: Vec::new(),
             reservation: None,
             echoed: 0,
         };
+        self.invite(from, cell)?;
         self.cells.insert(from, cell);
         self.name = Some(self.name.map_or(name, |it| it.min(name)));
         Ok(())
@@ -336,8 +339,8 @@ impl Rover {
                 self.heard_clone = Some(rover);
             }
         }
-        let salt = cell.salt;
-        self.invite(from, salt)
+        let cell = *cell;
+        self.invite(from, cell)
     }
 
     /// The proposal or the report, once it is whole.

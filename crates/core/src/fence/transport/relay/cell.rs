@@ -24,9 +24,10 @@ impl Cell {
     }
 
     pub fn call_requests(context: &Context, scheduler: &RelayScheduler) -> Option<CallRequests> {
-        let calls = scheduler.opening()?.callers().iter().map(|it| Call {
-            caller: it.station,
+        let calls = scheduler.call_requests()?.map(|(caller, it)| Call {
+            caller,
             step: it.call,
+            borrowed: it.borrowed,
         });
         Some(CallRequests {
             salt: context.salt,
@@ -48,16 +49,22 @@ impl Cell {
                     salt: requests.salt,
                     nth,
                     call: call.step,
+                    borrowed: call.borrowed,
                 });
             }
         }
     }
 
-    pub fn invitation(context: &Context, acceptors: &AcceptorList) -> Invitation {
+    pub fn invitation(
+        context: &Context,
+        acceptors: &AcceptorList,
+        scheduler: &RelayScheduler,
+    ) -> Invitation {
         Invitation {
             salt: context.salt,
             name: acceptors.name,
             holdings: acceptors.listed.holdings,
+            borrowed: scheduler.borrowed(),
         }
     }
 

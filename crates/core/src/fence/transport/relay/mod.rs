@@ -275,7 +275,11 @@ impl Relay {
             Naming => out.emit(&self.naming_frame()),
             CallRequests => out.emit(&Cell::call_requests(context, scheduler)?),
             Acknowledgements => out.emit(&frames::Acknowledgement),
-            Invitations => out.emit(&Cell::invitation(context, self.naming.outcome()?)),
+            Invitations => out.emit(&Cell::invitation(
+                context,
+                self.naming.outcome()?,
+                scheduler,
+            )),
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
             Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
@@ -486,6 +490,11 @@ impl Relay {
     /// The proposal or the report, once it is whole.
     pub fn text(&self) -> Option<&Text> {
         self.spread.text()
+    }
+
+    /// What it has promised and been promised.
+    pub fn scheduler(&self) -> &RelayScheduler {
+        &self.scheduler
     }
 
     /// What it has measured. It begins the next run with these, and saves them as they change.

@@ -206,11 +206,11 @@ impl Roll {
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
         Raise {
             asked: scheduler.raise(),
-            added: scheduler.added().to_vec(),
+            covers: scheduler.promise().to_vec(),
         }
     }
 
-    /// Only the start that answered has made a promise that it can add to.
+    /// Only the start that answered has proved its path.
     pub fn hear_raise(
         &self,
         from: Index,
@@ -220,7 +220,7 @@ impl Roll {
     ) {
         scheduler.hear_raise(from, raise.asked);
         if self.answers.get(&from) == Some(&sign) {
-            scheduler.hear_added(from, raise.added.into_iter());
+            scheduler.hear_promise(from, raise.covers);
         }
     }
 }
