@@ -10,7 +10,7 @@ use quiet_mesh_sim::{Block, Probe};
 
 use super::*;
 use crate::features::{Counts, PARTS};
-use crate::world::{Conditions, Deployment};
+use crate::world::{Conditions, Deployment, Voice};
 
 const KEYS: u64 = 40;
 /// Luck alone takes none of a few hundred counts this many deviations apart.
@@ -128,15 +128,24 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let trial = subject.trial(run);
         let mut played = CellRun::new(subject, &trial.faults, run);
         played.play(&trial.mesh, &|_, _| true);
-        let voices = played.voices();
-        BTreeSet::from_iter(voices.map(|it| (it.station, it.half, it.range, it.is_frame)))
+        // Luck decides in which of its cell's halves a rover speaks.
+        let pairs = played.voices().flat_map(|it| {
+            let is_alike = |other: &&Voice| match played.is_rover(it) {
+                true => other.cell == it.cell && other.is_frame,
+                false => std::ptr::eq(it, *other),
+            };
+            let halves = Vec::from_iter(played.voices().filter(is_alike).map(|it| it.half));
+            (halves.into_iter()).map(|half| (it.station, half, it.range, it.is_frame))
+        });
+        BTreeSet::from_iter(pairs)
     };
+    let colours = usize::from(scenario.fence().unwrap().colours());
     let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
     let fixed =
         |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
     let rover_schedulers = |all: &BTreeSet<Transmission>| {
         let rover_schedulers = all.iter().filter(|it| !is_fixed(it));
-        BTreeSet::from_iter(rover_schedulers.map(|it| (it.0, it.1, it.2)))
+        BTreeSet::from_iter(rover_schedulers.map(|it| (it.0, it.1 % colours, it.2)))
     };
     let cases = [
         ["failing=whole", "down=10"],

@@ -25,7 +25,7 @@ pub(super) struct Ether {
     /// The last slot with a speaker. The slot is the nonce, so it must only ever rise.
     last_spoken: Option<(Run, Slot)>,
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
-    openings: HashSet<[u8; 16]>,
+    openings: HashSet<[u8; 11]>,
     /// Who has been given each reservation: by run, listener, its salt, and number or None for the blobs.
     reservations: HashMap<(Run, Index, u64, usize), usize>,
     /// An earlier frame, to play again.

@@ -292,10 +292,15 @@ impl Rover {
         Ok(())
     }
 
-    /// Lets it speak in the `cell` of `listener`. A guard has none.
-    fn invite(&mut self, listener: Index, cell: Cell) -> Result<(), Discard> {
+    /// Lets it speak in the cell of the start of `listener` that has this `salt`. A guard has none.
+    fn invite(
+        &mut self,
+        listener: Index,
+        salt: u64,
+        borrowed: Borrowed<()>,
+    ) -> Result<(), Discard> {
         let colour = self.layout.colour(listener).ok_or(Discard::OutOfRange)?;
-        (self.rover_scheduler).invite(&self.block, (colour, cell.borrowed), listener, cell.salt);
+        (self.rover_scheduler).invite(&self.block, (colour, borrowed), listener, salt);
         Ok(())
     }
 
@@ -320,7 +325,7 @@ impl Rover {
             reservation: None,
             echoed: 0,
         };
-        self.invite(from, cell)?;
+        self.invite(from, salt, borrowed)?;
         self.cells.insert(from, cell);
         self.name = Some(self.name.map_or(name, |it| it.min(name)));
         Ok(())
@@ -339,8 +344,8 @@ impl Rover {
                 self.heard_clone = Some(rover);
             }
         }
-        let cell = *cell;
-        self.invite(from, cell)
+        let (salt, borrowed) = (cell.salt, cell.borrowed);
+        self.invite(from, salt, borrowed)
     }
 
     /// The proposal or the report, once it is whole.
