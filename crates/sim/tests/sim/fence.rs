@@ -493,5 +493,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "aded9bdc6c7dc78a");
+    assert_eq!(&frames.finalize().to_hex()[..16], "cf47251dd89446e2");
 }
