@@ -4,6 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| A station's memory over 1,000 runs | Its `malloc` has one arena, as it already had no caches | The limits are the same. On a virtual clock two threads now take turns at the store, and each one's arena reached its peak at a random time |
 | Two planted bugs of the vote, the known issue of third starts, and `a_lone_rover_…` | A scripted test finds the two, where the search did not. The known issue plays 60 seeds for one. The lone rover changes over before its next run | **The first two are looser.** The third asserts the same, with no race |
 | A season's `is_cut_off` | It excuses a rover that is no member during any fault of the whole fleet | **Looser** than its purpose, which is a break that leaves a rover with no cell |
 | Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |

@@ -347,8 +347,10 @@ fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
 }
 
 /// glibc's caches of freed blocks are bounded, but fill slowly and at random, and would hide a leak.
+/// So do its arenas, since on a virtual clock two threads take turns at the store.
 fn uncached(mut program: Command) -> Command {
-    program.env("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0");
+    let tunables = "glibc.malloc.tcache_count=0:glibc.malloc.arena_max=1";
+    program.env("GLIBC_TUNABLES", tunables);
     program
 }
 
@@ -403,6 +405,16 @@ fn a_log_that_nobody_reads_holds_up_nothing() {
     );
     kill_process(Pid::from_child(&station.0), Signal::TERM).unwrap();
     assert!(eventually(|| station.0.try_wait().unwrap()).success());
+}
+
+#[test]
+fn on_a_virtual_clock_a_station_keeps_two_threads() {
+    let dir = &Scratch::new();
+    let processes = start_fleet(dir);
+    printed(dir, "submit fleet/station-1 --add 5");
+    assert_eq!(play_through(dir, 1)["result"]["sum"], 5);
+    let tasks = format!("/proc/{}/task", processes[1].0.id());
+    eventually(|| (std::fs::read_dir(&tasks).unwrap().count() == 2).then_some(()));
 }
 
 #[test]

@@ -86,8 +86,8 @@ impl Server {
         Ok(())
     }
 
-    /// Answers clients on this thread until the station stops.
-    pub fn serve(&self) {
+    /// Answers clients on this thread until the station stops. It calls `hire` when the disk may lack a thread.
+    pub fn serve(&self, hire: impl Fn()) {
         let room = Room::claim();
         let handlers = Rc::new(Handlers::new(
             self.shared.clone(),
@@ -98,14 +98,14 @@ impl Server {
             tokio::select! {
                 biased;
                 () = handlers.follow_notifications() => {}
-                () = self.mend_sockets(&handlers) => {}
+                () = self.mend_sockets(&handlers, hire) => {}
                 () = self.accept(&handlers, room) => {}
             }
         });
     }
 
     /// It shares a task with [`Self::accept`], which is thus polled again for a new socket.
-    async fn mend_sockets(&self, handlers: &Handlers) {
+    async fn mend_sockets(&self, handlers: &Handlers, hire: impl Fn()) {
         loop {
             for _ in self.listeners.iter().filter(|it| it.mend()) {
                 // A `rekey` may have found no socket meanwhile. No client has this ticket.
@@ -113,7 +113,13 @@ impl Server {
             }
             let faults = self.listeners.iter().filter_map(Listener::fault);
             handlers.review(faults.chain(self.alarms.clone()).collect());
-            sleep(MEND_PAUSE).await;
+            let hiring = async {
+                loop {
+                    hire();
+                    self.shared.lack_of_thread().await;
+                }
+            };
+            let _: Result<(), _> = timeout(MEND_PAUSE, hiring).await;
         }
     }
 

@@ -18,7 +18,7 @@ use super::errands::Errands;
 use super::former::StepBack;
 use super::gate::{Gate, planning, within_run};
 use super::hearing::Hearing;
-use super::shared::Question;
+use super::shared::{Job, Question};
 use super::silence::Silence;
 use super::timekeeper::BadReading;
 use super::{Notification, Shared, State, random_salt};
@@ -38,6 +38,8 @@ pub(super) struct Air<'a> {
     errands: Errands<'a>,
     /// Wakes the thread that takes the gate into a new epoch.
     epoch_bell: SyncSender<()>,
+    /// Does a piece of the disk's work, where the clock waits for that.
+    disk_step: &'a dyn Fn(Job),
     /// The epoch that the radio was opened for. It is the next one for a station that slept through
     /// the changeover, which only listens for the time that tells it so.
     tuned: Arc<Identity>,
@@ -64,12 +66,17 @@ pub(super) struct Air<'a> {
 }
 
 impl<'a> Air<'a> {
-    pub fn new(shared: &'a Shared, errands: Errands<'a>, epoch_bell: SyncSender<()>) -> Self {
+    pub fn new(
+        shared: &'a Shared,
+        errands: Errands<'a>,
+        (epoch_bell, disk_step): (SyncSender<()>, &'a dyn Fn(Job)),
+    ) -> Self {
         let tuned = shared.gate().identity().clone();
         Air {
             shared,
             errands,
             epoch_bell,
+            disk_step,
             tuned,
             reading: None,
             answer: LinkState::Connecting,
@@ -404,7 +411,7 @@ impl Host for Air<'_> {
             _ => self.errands.tell_briefly(follow),
         }
         if waits {
-            self.shared.wait_for_disk();
+            self.shared.wait_for_disk(self.disk_step);
             self.catch_up_new_epoch();
         } else if self.planning() == Planning::Pledged {
             let now = now.and_then(Result::ok).map(|it| it.time);

@@ -1,4 +1,4 @@
-//! The thread that keeps the identity: it erases keys, and installs and begins epochs.
+//! The work that keeps the identity: it erases keys, and installs and begins epochs.
 
 use std::path::PathBuf;
 
@@ -33,9 +33,10 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub fn serve(&mut self, shared: &Shared) -> Result<()> {
-        while let Some(chore) = (shared.wait_for_chores()).and_then(|mut state| state.take_chore())
-        {
+    /// Does one chore, if any is due.
+    pub fn step(&mut self, shared: &Shared) {
+        let chore = shared.lock().take_chore();
+        if let Some(chore) = chore {
             let handles_keys = !matches!(chore, Chore::NoteLastRun(_));
             match chore {
                 Chore::EraseKeysBefore(run) => {
@@ -98,11 +99,13 @@ impl Disk {
                 erase_stack();
             }
         }
-        // A stop may have overtaken the note of a deadline that clients were told of.
+    }
+
+    /// A stop may have overtaken the note of a deadline that clients were told of.
+    pub fn close(&mut self, shared: &Shared) {
         let last_run = shared.lock().last_run;
         last_run.inspect(|&run| self.note_last_run(shared, run));
         self.gathered.update(shared);
-        Ok(())
     }
 
     fn note_last_run(&self, shared: &Shared, run: Run) {

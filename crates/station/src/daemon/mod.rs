@@ -1,4 +1,5 @@
-//! One running station: four threads, around the node's [`State`] and the schedule's [`Gate`]. A real clock adds two.
+//! One running station: threads for the API and the radio, around the node's [`State`] and the schedule's
+//! [`Gate`]. A real clock adds four. On a virtual one the disk has a thread only while a client has given it work.
 //!
 //! On a real clock the radio's thread waits only for the gate, and does no IO but the radio's. So
 //! neither the disk, nor a client, nor an algorithm can delay a plan.
@@ -28,8 +29,9 @@ mod worker;
 
 use std::fs;
 use std::io::ErrorKind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow};
@@ -56,11 +58,14 @@ use former::Former;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
+use shared::{IS_RADIO, Job};
 pub(crate) use state::{FenceNews, Notification, State};
 use timekeeper::RunStart;
 
 /// What one thread raises to wake another's event loop.
 const WAKE: Token = Token(0);
+
+const PANICKED: &str = "a thread of the station panicked";
 
 /// A station that has read its folder and listens for clients.
 pub struct Daemon {
@@ -241,39 +246,51 @@ impl Daemon {
     pub fn run(mut self) -> Result<()> {
         erase_stack();
         let (shared, folder) = (&*self.shared, &self.disk.folder.clone());
-        thread::scope(|scope| {
-            let stop_on_leaving = shared.stop_on_drop();
-            // A thread to itself, or a slow sync would hold the schedule in an epoch that has ended.
-            let (epoch_bell, rings) = mpsc::sync_channel(1);
-            // The change of epoch will meet the same fault, and report it.
-            let move_gate = |()| drop(changeover::move_gate_if_due(folder, shared));
-            let (mut errands, run_errands) = Errands::new(shared);
-            errands.never_times_out = self.never_times_out;
-            let (started, helpers) = mpsc::channel();
-            errands.start_threads = Some(Box::new(move || {
-                let epoch = shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate));
-                for helper in [epoch, shared.spawn(scope, "protocol", run_errands)] {
-                    drop(started.send(helper.inspect_err(|_| shared.stop())));
-                }
-            }));
-            let air = shared.spawn(scope, "radio", || {
-                Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
-            })?;
-            let disk = shared.spawn(scope, "disk", || self.disk.serve(shared))?;
-            let binding = self.unsaved_binding.take();
-            let saves = shared.spawn(scope, "saves", || saver::serve(folder, shared, binding))?;
-            self.server.serve();
-            drop(stop_on_leaving);
-            let (air, helpers) = (air.join(), helpers.iter().collect::<Result<Vec<_>, _>>()?);
-            let quiet = Vec::from_iter(
-                helpers
-                    .into_iter()
-                    .chain([saves])
-                    .map(|it| it.join().map(Ok)),
-            );
-            let mut ended = [air, disk.join()].into_iter().chain(quiet);
-            ended.try_for_each(|it| it.map_err(|_| anyhow!("a thread of the station panicked"))?)
-        })
+        let (disk, binding) = (Mutex::new(self.disk), Mutex::new(self.unsaved_binding));
+        let step = &|job| {
+            match job {
+                Job::Saves => saver::step(folder, shared, &mut binding.lock().expect(PANICKED)),
+                Job::Chores => disk.lock().expect(PANICKED).step(shared),
+            }
+            shared.note_step();
+        };
+        let (driver, air_poll) = (&mut *self.driver, &mut self.air_poll);
+        let play = || {
+            thread::scope(|scope| {
+                let stop_on_leaving = shared.stop_on_drop();
+                let hire = move || [Job::Saves, Job::Chores].map(|it| shared.hire(scope, it, step));
+                // A thread to itself, or a slow sync would hold the schedule in an epoch that has ended.
+                let (epoch_bell, rings) = mpsc::sync_channel(1);
+                // The change of epoch will meet the same fault, and report it.
+                let move_gate = |()| drop(changeover::move_gate_if_due(folder, shared));
+                let (mut errands, run_errands) = Errands::new(shared);
+                errands.never_times_out = self.never_times_out;
+                let (started, helpers) = mpsc::channel();
+                errands.start_threads = Some(Box::new(move || {
+                    shared.keep_threads();
+                    let epoch =
+                        shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate));
+                    let quick = [epoch, shared.spawn(scope, "protocol", run_errands)];
+                    for helper in quick.map(|it| it.map(drop)).into_iter().chain(hire()) {
+                        drop(started.send(helper.inspect_err(|_| shared.stop())));
+                    }
+                }));
+                let air = shared.spawn(scope, "radio", || {
+                    IS_RADIO.set(true);
+                    Air::new(shared, errands, (epoch_bell, step)).serve(driver, air_poll)
+                })?;
+                // Every start has this one, which erases what a crash may have left.
+                step(Job::Chores);
+                // If the system has no thread to give, it is asked again within a second.
+                self.server.serve(|| drop(hire()));
+                drop(stop_on_leaving);
+                let air = air.join().map_err(|_| anyhow!(PANICKED))?;
+                disk.lock().map_err(|_| anyhow!(PANICKED))?.close(shared);
+                helpers.iter().collect::<Result<(), _>>()?;
+                air
+            })
+        };
+        catch_unwind(AssertUnwindSafe(play)).map_err(|_| anyhow!(PANICKED))?
     }
 }
 

@@ -1,5 +1,5 @@
-//! The writes to the store. They have a thread to themselves, so that no vote waits for the keys
-//! to be erased or for an epoch to be installed.
+//! The writes to the store. On a real clock they have a thread to themselves, so that no vote waits for
+//! the keys to be erased or for an epoch to be installed.
 
 use std::mem::replace;
 
@@ -56,14 +56,15 @@ impl State {
     }
 }
 
-/// The body of the thread. It tries to save any `binding` ahead of each write, and so of each vote.
-pub(super) fn serve(folder: &Folder, shared: &Shared, mut binding: Option<Binding>) {
-    while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
+/// Makes the write that is due. It tries to save any `binding` ahead of each write, and so of each vote.
+pub(super) fn step(folder: &Folder, shared: &Shared, binding: &mut Option<Binding>) {
+    let save = shared.lock().saves.due.take();
+    if let Some(save) = save {
         binding.take_if(|it| it.save(folder).is_ok());
         let Save::Write(save, mut notes) = save else {
             let error = shared.store.prepare().err();
             shared.update(|state| state.saved(error.map(|it| it.to_string())));
-            continue;
+            return;
         };
         let mut prepared = save.prepare(&shared.store);
         let runs = prepared.outcomes().iter().map(|it| it.run);

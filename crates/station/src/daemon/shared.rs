@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
@@ -20,8 +21,11 @@ pub(crate) struct Shared {
     /// Apart from the state, whose holder may be running an algorithm. Whoever needs both takes
     /// the state first.
     gate: Mutex<Gate>,
-    disk_has_work: Condvar,
-    save_is_due: Condvar,
+    /// By [`Job`]: whether it has a thread, which changes only under the state's lock, and what wakes that.
+    jobs: [(AtomicBool, Condvar); 2],
+    lacks_thread: Notify,
+    /// Whether a real clock has been read. Each job then keeps a thread, so that none can be refused one later.
+    keeps_threads: AtomicBool,
     disk_has_worked: Condvar,
     air: Waker,
     questions: Mutex<Vec<Question>>,
@@ -31,6 +35,18 @@ pub(crate) struct Shared {
     proven_run: AtomicU64,
     last_decided: Mutex<Option<Run>>,
     run_start: Mutex<Option<RunStart>>,
+}
+
+/// The disk's two kinds of work. Neither waits for the other on a real clock.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Job {
+    Saves,
+    Chores,
+}
+
+thread_local! {
+    /// Whether this is the radio's thread.
+    pub(super) static IS_RADIO: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(super) struct StopOnDrop<'a>(&'a Shared);
@@ -51,8 +67,9 @@ impl Shared {
             run_start: state.run_start.into(),
             state: Mutex::new(state),
             gate: Mutex::new(gate),
-            disk_has_work: Condvar::new(),
-            save_is_due: Condvar::new(),
+            jobs: Default::default(),
+            lacks_thread: Notify::new(),
+            keeps_threads: AtomicBool::new(false),
             disk_has_worked: Condvar::new(),
             air,
             questions: Mutex::default(),
@@ -99,14 +116,17 @@ impl Shared {
         *self.run_start() = state.run_start;
         let has_news = state.collect();
         // The disk's thread keeps the time of the next try.
-        let has_chores = state.has_chores() || state.faults.any() && !was_failing;
-        let has_save = state.saves.is_due();
+        let has_failed = state.faults.any() && !was_failing;
+        let due = [state.saves.is_due(), state.has_chores() || has_failed];
+        // Where the clock waits for the disk, the radio's thread does the work that it has made.
+        let may_hire = !(state.clock_waits && IS_RADIO.get());
         drop(state);
-        if has_save {
-            self.save_is_due.notify_one();
-        }
-        if has_chores {
-            self.disk_has_work.notify_one();
+        for ((has_thread, bell), _) in self.jobs.iter().zip(due).filter(|it| it.1) {
+            if has_thread.load(Ordering::Relaxed) {
+                bell.notify_one();
+            } else if may_hire {
+                self.lacks_thread.notify_one();
+            }
         }
         if has_news {
             self.api.notify_one();
@@ -120,38 +140,87 @@ impl Shared {
         (!self.is_stopping()).then(|| self.lock().take_notifications())
     }
 
-    /// The state, once the disk has something to do. `None` when the station stops.
-    pub(super) fn wait_for_chores(&self) -> Option<Locked<'_>> {
-        self.disk_has_worked.notify_one();
-        loop {
-            self.update(State::retry);
-            let state = self.lock();
-            if self.is_stopping() || state.has_chores() {
-                return Some(state).filter(|_| !self.is_stopping());
+    /// Ends once a job that has no thread falls due.
+    pub async fn lack_of_thread(&self) {
+        self.lacks_thread.notified().await;
+    }
+
+    pub(super) fn keep_threads(&self) {
+        self.keeps_threads.store(true, Ordering::Relaxed);
+    }
+
+    fn needs_thread(&self, job: Job, state: &State) -> bool {
+        let waits_to_retry = job == Job::Chores && state.faults.any();
+        let is_kept = self.keeps_threads.load(Ordering::Relaxed);
+        (job.is_due(state) || waits_to_retry || is_kept) && !self.is_stopping()
+    }
+
+    /// Starts a thread for `job`, if that needs one and has none. It takes `step`s for as long as it is needed.
+    pub(super) fn hire<'a>(
+        &'a self,
+        scope: &'a Scope<'a, '_>,
+        job: Job,
+        step: impl Fn(Job) + Send + 'a,
+    ) -> std::io::Result<()> {
+        let (state, has_thread) = (self.lock(), &self.jobs[job as usize].0);
+        if !self.needs_thread(job, &state) || has_thread.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        drop(state);
+        let thread = Builder::new().name(["saves", "disk"][job as usize].into());
+        let started = thread.spawn_scoped(scope, move || {
+            let stop_on_panic = self.stop_on_drop();
+            while self.wait_for(job) {
+                step(job);
             }
-            let pause = state.faults.until_retry().unwrap_or(Duration::MAX);
-            drop(self.disk_has_work.wait_timeout(state, pause));
+            std::mem::forget(stop_on_panic);
+        });
+        (started.map(drop)).inspect_err(|_| has_thread.store(false, Ordering::Relaxed))
+    }
+
+    /// Returns true once `job` is due, or false if its thread is to end.
+    fn wait_for(&self, job: Job) -> bool {
+        let (has_thread, bell) = &self.jobs[job as usize];
+        loop {
+            (job == Job::Chores).then(|| self.update(State::retry));
+            let state = self.lock();
+            let is_needed = self.needs_thread(job, &state);
+            if !is_needed || job.is_due(&state) {
+                has_thread.store(is_needed, Ordering::Relaxed);
+                return is_needed;
+            }
+            let pause = state.faults.until_retry().filter(|_| job == Job::Chores);
+            drop(bell.wait_timeout(state, pause.unwrap_or(Duration::MAX)));
         }
     }
 
-    /// The same for a write to the store.
-    pub(super) fn wait_for_save(&self) -> Option<Locked<'_>> {
+    pub(super) fn note_step(&self) {
         self.disk_has_worked.notify_one();
-        let idle = |state: &mut State| !state.saves.is_due() && !self.is_stopping();
-        let state = self.save_is_due.wait_while(self.lock(), idle);
-        Some(state.expect(NO_PANIC)).filter(|_| !self.is_stopping())
     }
 
     /// Waits for a change of epoch, for the write under way, and for the one that takes whatever
     /// waits behind it. Clients may keep the disk busy for ever, so it does not wait for any more.
-    pub(super) fn wait_for_disk(&self) {
-        let state = self.lock();
+    /// Meanwhile it takes the `step`s of any job that has no thread.
+    pub(super) fn wait_for_disk(&self, step: &dyn Fn(Job)) {
+        let mut state = self.lock();
         let enough = state.counts.writes + 2;
-        let busy = |state: &mut State| {
+        while !self.is_stopping() {
             let is_writing = state.saves.is_under_way() && state.counts.writes < enough;
-            (is_writing || state.is_changing_epoch()) && !self.is_stopping()
-        };
-        drop(self.disk_has_worked.wait_while(state, busy));
+            let is_own = |&job: &Job| {
+                let has_thread = self.jobs[job as usize].0.load(Ordering::Relaxed);
+                job.is_due(&state) && !has_thread && (job == Job::Chores || is_writing)
+            };
+            if let Some(job) = [Job::Saves, Job::Chores].into_iter().find(is_own) {
+                drop(state);
+                step(job);
+                state = self.lock();
+            } else if is_writing || state.is_changing_epoch() {
+                state = self.disk_has_worked.wait(state).expect(NO_PANIC);
+            } else {
+                break;
+            }
+        }
+        (state.saves.is_due() || state.faults.any()).then(|| self.lacks_thread.notify_one());
     }
 
     /// The same for a change of epoch alone.
@@ -211,8 +280,7 @@ impl Shared {
         let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.stopping.store(true, Ordering::Relaxed);
         drop(state);
-        self.disk_has_work.notify_all();
-        self.save_is_due.notify_all();
+        self.jobs.iter().for_each(|it| it.1.notify_all());
         self.disk_has_worked.notify_all();
         self.wake_air();
         self.api.notify_one();
@@ -231,6 +299,15 @@ impl Shared {
     /// A station with one thread dead must not look alive.
     pub(super) fn stop_on_drop(&self) -> StopOnDrop<'_> {
         StopOnDrop(self)
+    }
+}
+
+impl Job {
+    fn is_due(self, state: &State) -> bool {
+        match self {
+            Job::Saves => state.saves.is_due(),
+            Job::Chores => state.has_chores(),
+        }
     }
 }
 

@@ -30,6 +30,9 @@ enum Found {
     Other(Arc<dyn Bytes>),
 }
 
+/// A log of more bytes is read while the store is.
+const WORTH_A_THREAD: u64 = 1 << 20;
+
 impl DiskStore {
     /// Opens a store of fleet `fleet_id` that has no log beside it.
     pub fn open(volume: impl Volume, fleet_id: &str) -> Result<Self, StoreError> {
@@ -46,9 +49,15 @@ impl DiskStore {
         folder: &Folder,
         identity: &Identity,
     ) -> Result<Self, StoreError> {
+        let find_log = || find_log(FileVolume(folder.log()));
+        let is_long = (folder.log().metadata()).is_ok_and(|it| it.len() > WORTH_A_THREAD);
         let (store, log) = thread::scope(|scope| {
-            let log = scope.spawn(|| find_log(FileVolume(folder.log())));
-            (find_store(volume), log.join().expect(NO_PANIC))
+            let helper = is_long.then(|| thread::Builder::new().spawn_scoped(scope, find_log));
+            let log = |it: thread::ScopedJoinHandle<_>| it.join().expect(NO_PANIC);
+            (
+                find_store(volume),
+                helper.and_then(Result::ok).map_or_else(find_log, log),
+            )
         });
         let ((store_file, found), (log_store_file, log, damage)) = (store?, log);
         let store = Self::of(store_file, found, identity.fleet_id(), |file| {
