@@ -82,6 +82,16 @@ impl Control {
         self.order(&Request::HoldAt(time))
     }
 
+    /// The same, but wakes no station for it. Those that matter are then asked to [confirm](Self::confirm).
+    pub fn hold_quietly_at(&mut self, time: Time) -> Result<()> {
+        self.order(&Request::HoldQuietlyAt(time))
+    }
+
+    /// Tells these stations the time of a quiet hold. [`Self::wait_until`] waits until they have acted on it.
+    pub fn confirm(&mut self, stations: &[StationId]) -> Result<()> {
+        self.order(&Request::Confirm(stations.to_vec()))
+    }
+
     /// Lets the clock go on for good.
     pub fn release(&mut self) -> Result<()> {
         self.order(&Request::Release)

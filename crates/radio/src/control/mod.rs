@@ -25,6 +25,8 @@ pub enum Request {
     Posts,
     Steered,
     HoldAt(Time),
+    HoldQuietlyAt(Time),
+    Confirm(Vec<StationId>),
     Release,
     WaitUntil {
         time: Time,

@@ -47,6 +47,8 @@ pub(crate) struct Beat {
     pub time: Time,
     /// The sender's real clock, if that is running.
     pub air: Option<Duration>,
+    /// The block from which it has played without most shards, if it still does.
+    pub alone_since: Option<Time>,
     /// Whether any of its stations is on the air.
     pub is_manned: bool,
     /// Whether its real clock may yet leap to what its stations reckon.

@@ -97,8 +97,10 @@ fn carry_out(
             let met = endpoints.all(|endpoint| endpoint.has_runs() && endpoint.unconfirmed == 0);
             return wait(met, *timeout_ms);
         }
-        Request::HoldAt(time) => conductor.set_hold(Some(*time)),
-        Request::Release => conductor.set_hold(None),
+        Request::HoldAt(time) => conductor.set_hold(Some(*time), false),
+        Request::HoldQuietlyAt(time) => conductor.set_hold(Some(*time), true),
+        Request::Confirm(stations) => conductor.confirm(stations.iter().copied()),
+        Request::Release => conductor.set_hold(None, false),
         Request::SetStopped { stations, stopped } => {
             for &id in stations {
                 conductor.set_stopped(id, *stopped);
@@ -124,7 +126,7 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
         Request::WaitAttached { stations, .. } | Request::SetStopped { stations, .. } => {
             stations.iter().max()
         }
-        Request::CutPower(stations) => stations.iter().max(),
+        Request::CutPower(stations) | Request::Confirm(stations) => stations.iter().max(),
         Request::SetCuts(cuts) => cuts.iter().flatten().max(),
         Request::Move(moves) => moves.iter().map(|(id, _)| id).max(),
         _ => None,

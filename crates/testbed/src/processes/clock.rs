@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Slot, Time};
+use quiet_mesh_core::{Slot, StationId, Time};
 use quiet_mesh_radio::control::{ChannelStatus, Clock, Control};
 
 use super::turned_away::TurnedAway;
@@ -30,7 +30,14 @@ impl Processes<'_> {
         }
         let paced = self.paced(hold);
         let (block, offset) = self.split(until);
-        self.air.ask(|control| control.hold_at(paced))?;
+        // A fault in mid-run concerns a few stations, and waking the rest would cost as much as their run.
+        let is_quiet = self.clock == Clock::Virtual
+            && self.pace.is_none()
+            && matches!(hold, Time::At { slot, .. } if slot < self.timing.cutoff_slot);
+        self.air.ask(|control| match is_quiet {
+            true => control.hold_quietly_at(hold),
+            false => control.hold_at(paced),
+        })?;
         let mut reached = self.air.ask(|control| control.wait_until(block, TICK))?;
         let status = self.air.ask(Control::status)?;
         self.note_exits(&status.absent);
@@ -47,7 +54,19 @@ impl Processes<'_> {
         }
         self.note_frozen(&[status.absent, status.unresponsive].concat());
         self.standing = reached && until == hold;
+        self.quiet_hold = Some(hold).filter(|_| is_quiet && self.standing);
         Ok((status.time, reached))
+    }
+
+    /// Has `stations` act on the time at which the clock stands, before anything is done to them.
+    pub(super) fn catch_up(&mut self, stations: &[StationId]) -> Result<()> {
+        if let Some(hold) = self.quiet_hold {
+            self.air.ask(|it| it.confirm(stations))?;
+            while !self.air.ask(|it| it.wait_until(hold, TICK))?
+                && !self.stop.load(Ordering::Relaxed)
+            {}
+        }
+        Ok(())
     }
 
     /// Waits until the stations that have just been started or woken are on the air, or stopped.
@@ -100,6 +119,7 @@ impl Processes<'_> {
 
     /// Brings the clock to a stand wherever it is.
     pub(super) fn stand(&mut self) -> Result<()> {
+        self.quiet_hold = None;
         self.air.ask(|it| it.hold_at(Time::BeforeFirstRun))?;
         let asked = Instant::now();
         while !self.air.ask(Control::status)?.held {

@@ -66,6 +66,8 @@ pub(crate) struct Processes<'a> {
     run_started: Option<(Run, Instant)>,
     /// Whether the clock stands at its hold.
     standing: bool,
+    /// That hold, if the stations have not been woken for it.
+    quiet_hold: Option<Time>,
     /// Started or woken, and not yet known to be on the air.
     starting: BTreeSet<StationId>,
     turned_away: TurnedAway,
@@ -121,6 +123,7 @@ impl<'a> Processes<'a> {
             pace: settings.pace,
             run_started: None,
             standing: true,
+            quiet_hold: None,
             starting: BTreeSet::new(),
             turned_away: TurnedAway::default(),
             frozen: Vec::new(),
@@ -230,6 +233,7 @@ impl Backend for Processes<'_> {
 
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
         self.settle()?;
+        self.catch_up(&Vec::from_iter(inputs.iter().map(|it| it.0)))?;
         let answers = ask_all(inputs, |&(id, input)| {
             self.client(id).begin_submit(&input.into())
         });
@@ -238,6 +242,7 @@ impl Backend for Processes<'_> {
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>> {
         self.settle()?;
+        self.catch_up(stations)?;
         let answers = ask_all(stations, |&id| {
             self.client(id).begin_run(run, Duration::ZERO)
         });
@@ -252,6 +257,7 @@ impl Backend for Processes<'_> {
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {
+        self.catch_up(&[station])?;
         self.note_exits(&[station]);
         self.starting.remove(&station);
         self.stations.kill(station);
@@ -268,6 +274,7 @@ impl Backend for Processes<'_> {
     }
 
     fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()> {
+        self.catch_up(&[station])?;
         self.stations.set_paused(station, paused)?;
         match paused {
             true => self.starting.remove(&station),
@@ -281,6 +288,7 @@ impl Backend for Processes<'_> {
     }
 
     fn back_up(&mut self, station: StationId) -> Result<Backup> {
+        self.catch_up(&[station])?;
         self.stations.back_up(station)
     }
 
@@ -304,6 +312,8 @@ impl Backend for Processes<'_> {
     }
 
     fn restart_channel(&mut self) -> Result<()> {
+        self.catch_up(&self.stations.up())?;
+        self.quiet_hold = None;
         self.air.kill_and_restart()?;
         self.waiters.take().map(Waiters::finish);
         self.starting.extend(self.stations.up());

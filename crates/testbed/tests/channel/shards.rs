@@ -111,12 +111,12 @@ fn one_shard_that_has_gone_on_alone_costs_the_others_no_block() {
     let (configs, mut shards, stations) = start(toy_fleet(), |_| {});
     play_to(&mut shards, at(0, 5));
     shards.drain(..2);
-    play_to(&mut shards, at(0, 30));
+    play_to(&mut shards, at(2, 30));
     shards.extend(configs[..2].iter().map(Running::start));
     shards[1].await_stations(&[0]);
     await_peers(&mut shards);
-    play_to(&mut shards, at(0, 30));
-    play_to(&mut shards, deadline(0));
+    play_to(&mut shards, at(2, 30));
+    play_to(&mut shards, deadline(2));
     assert!(stations[0].toy().times.contains(&at(0, 20)));
 }
 

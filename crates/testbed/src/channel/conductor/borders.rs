@@ -156,9 +156,15 @@ impl Conductor {
             Clock::Virtual => peers().filter_map(next_of).max(),
         };
         let is_past = |peer: &&Peer| next_of(peer) > Some(start);
-        // A few that were cut off have had less to play, and wait so that the rest lose no run.
+        // A few that were cut off have had less to play, and wait so that the rest lose no run. Only one
+        // that got ahead in company shows that the rest have old folders.
+        let parted_here = |peer: &Peer| {
+            let parted = peer.beat.as_ref().and_then(|it| it.alone_since);
+            parted.or(next_of(peer)).and_then(Time::run) <= Some(start.next_run())
+        };
         let few_wait = !is_running
-            && later.is_some_and(|it| it > start && it.run() <= Some(start.next_run()))
+            && later > Some(start)
+            && peers().all(parted_here)
             && 2 * peers().filter(is_past).count() <= peers().count();
         // The next offer of one that is past may itself wait for this block.
         let is_any_due = (peers().filter(|it| !(few_wait && is_past(it))))
@@ -226,6 +232,8 @@ impl Conductor {
                 }
             }
         }
+        let is_alone = 2 * offered.gone.count_ones() as usize >= self.peers.all.len();
+        self.alone_since = self.alone_since.or(Some(start)).filter(|_| is_alone);
         if pledges {
             self.pledges.missed |= offered.gone;
         }
@@ -278,6 +286,7 @@ impl Conductor {
             fleet: self.fleet.clone().expect("a fleet plays"),
             time: self.time,
             air,
+            alone_since: self.alone_since,
             is_manned: self.endpoints.iter().any(|endpoint| endpoint.is_manned()),
             is_lost: self.guess.is_some(),
             rovers_on_air,

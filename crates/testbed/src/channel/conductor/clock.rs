@@ -1,9 +1,10 @@
 //! When the clock moves.
 
+use std::mem::replace;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use quiet_mesh_core::{PhaseKind, Time};
+use quiet_mesh_core::{PhaseKind, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
@@ -20,13 +21,28 @@ const TICK: Duration = Duration::from_millis(1);
 
 impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
-    pub fn set_hold(&mut self, hold: Option<Time>) {
+    pub fn set_hold(&mut self, hold: Option<Time>, is_quiet: bool) {
         self.guess.take_if(|_| hold.is_some());
         (self.heartbeat, self.put_off) = (false, self.put_off.filter(|_| !self.is_held()));
         if self.is_held() && hold != self.hold {
             self.trace.note("free", Default::default);
         }
         self.hold = hold;
+        if replace(&mut self.is_hold_quiet, is_quiet) && !is_quiet && self.is_at_hold() {
+            self.confirm(self.endpoints.ids());
+        }
+    }
+
+    /// Has these stations act on the time, if it has been announced. The clock is not held until they have.
+    pub fn confirm(&mut self, stations: impl Iterator<Item = StationId>) {
+        if matches!(self.phase, Phase::Announced | Phase::Settled) {
+            self.phase = Phase::Announced;
+            for id in stations {
+                if self.endpoints[id].is_on_air() {
+                    self.endpoints.announce(id, self.time);
+                }
+            }
+        }
     }
 
     /// Whether the clock stands at its hold, with all that came before it done.
@@ -87,7 +103,10 @@ impl Conductor {
                 }
                 self.time_strays(calendar);
                 self.call_in();
-                self.announce();
+                (self.phase, self.time_set) = (Phase::Announced, SystemTime::now());
+                if !self.is_hold_quiet || !self.is_at_hold() || idle || starts_run || is_urgent {
+                    self.confirm(self.endpoints.ids());
+                }
                 (self.trace).note("hold", || [idle.into(), standing.into()]);
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
@@ -242,15 +261,6 @@ impl Conductor {
         }
         self.time_set = SystemTime::now();
         Ok(())
-    }
-
-    fn announce(&mut self) {
-        (self.phase, self.time_set) = (Phase::Announced, SystemTime::now());
-        for id in self.endpoints.ids() {
-            if self.endpoints[id].is_on_air() {
-                self.endpoints.announce(id, self.time);
-            }
-        }
     }
 
     pub(super) fn time_to_next_event(

@@ -58,6 +58,8 @@ pub(crate) struct Conductor {
     pub time: Time,
     pub time_set: SystemTime,
     pub hold: Option<Time>,
+    /// Whether no station is woken for it.
+    is_hold_quiet: bool,
     /// The timetables that are not in play, apart from the main one.
     others: Vec<Timetable>,
     /// Set while one of those is.
@@ -89,6 +91,8 @@ pub(crate) struct Conductor {
     strays: BTreeSet<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
+    /// As this shard's beat tells it.
+    alone_since: Option<Time>,
     /// Other shards' frames for a block that is not in play yet.
     early_frames: Vec<(Time, StationId, Vec<u8>)>,
     /// Whether the real clock has played no block since it last stood.
@@ -151,6 +155,7 @@ impl Conductor {
             time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
+            is_hold_quiet: false,
             others: Vec::new(),
             turn: None,
             endpoints: Endpoints::new(&territory, config),
@@ -172,6 +177,7 @@ impl Conductor {
             strays: BTreeSet::new(),
             offered: None,
             pledges: Pledges::default(),
+            alone_since: None,
             early_frames: Vec::new(),
             is_starting: false,
             mesh: config.mesh.clone(),
