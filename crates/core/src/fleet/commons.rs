@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use core::any::{Any, TypeId};
 
 use super::Fleet;
+use crate::basics::IS_SMALL;
 use crate::fence::Index;
 use crate::fence::timetable::Round;
 use crate::{Field, FieldKind, Role, Slot};
@@ -81,7 +82,7 @@ impl Fleet {
     ) -> T {
         let share =
             |it: &Arc<dyn Commons>| it.share(TypeId::of::<T>(), bytes, &|| Arc::new(read()));
-        let shared = self.commons.as_ref().map(share);
+        let shared = self.commons.as_ref().filter(|_| !IS_SMALL).map(share);
         (shared.and_then(|it| it.downcast_ref().cloned())).unwrap_or_else(read)
     }
 }

@@ -30,14 +30,15 @@ impl Plan {
     pub fn of_relay(acts: &[Act<Step>], fleet: &Fleet) -> Plan {
         let (mut plan, powers) = (Plan::of_acts(acts), fleet.powers());
         if plan.transmit.iter().any(|&it| it != 0) {
-            plan.ranges.reserve_exact(64 * plan.transmit.len());
-            plan.ranges.extend(acts.iter().map(|act| match act {
-                Act::Frame(step) | Act::Noise(step) => powers.ranges[usize::from(step.0)],
-                _ => 0,
-            }));
+            plan.ranges = vec![0; 64 * plan.transmit.len()];
+            for at in ones(&plan.transmit) {
+                if let Act::Frame(step) | Act::Noise(step) = acts[at] {
+                    plan.ranges[at] = powers.ranges[usize::from(step.0)];
+                }
+            }
         }
-        let hearing = acts.iter().find_map(|act| match act {
-            Act::ListenMuffled(raise) => Some(powers.hearing(*raise)),
+        let hearing = ones(&plan.muffled).find_map(|at| match acts[at] {
+            Act::ListenMuffled(raise) => Some(powers.hearing(raise)),
             _ => None,
         });
         plan.hearing = hearing.unwrap_or(0);
@@ -50,26 +51,38 @@ impl Plan {
     }
 
     fn of_acts<Power>(acts: &[Act<Power>]) -> Plan {
-        fn mask<A>(acts: &[A], is_set: impl Fn(&A) -> bool) -> Vec<u64> {
-            let word = |acts: &[A]| {
-                acts.iter()
-                    .rfold(0, |word, it| word << 1 | u64::from(is_set(it)))
-            };
-            acts.chunks(64).map(word).collect()
+        let mut plan = Plan::default().padded(acts.len() as u64);
+        for (word, acts) in acts.chunks(64).enumerate() {
+            let mut kinds = [0; 64];
+            for (kind, act) in kinds.iter_mut().zip(acts) {
+                *kind = match act {
+                    Act::Sleep => 0,
+                    Act::Listen => 1,
+                    Act::ListenMuffled(_) => 2,
+                    Act::Frame(_) => 3,
+                    Act::Noise(_) => 4,
+                };
+            }
+            let [odd, twos, noise] = [0, 1, 2].map(|bit| Plan::mask(kinds.map(|it| it >> bit & 1)));
+            let (frames, muffled) = (odd & twos, twos & !odd);
+            (plan.transmit[word], plan.listen[word]) = (frames | noise, odd ^ twos);
+            (plan.speak).extend(set_bits(frames).map(|bit| (64 * word + bit) as u32));
+            if muffled != 0 {
+                plan.muffled.resize(plan.listen.len(), 0);
+                plan.muffled[word] = muffled;
+            }
         }
-        let frames = (0..).zip(acts).filter(|it| matches!(it.1, Act::Frame(_)));
-        let is_muffled = |it: &Act<Power>| matches!(it, Act::ListenMuffled(_));
-        Plan {
-            transmit: mask(acts, |it| matches!(it, Act::Frame(_) | Act::Noise(_))),
-            listen: mask(acts, |it| matches!(it, Act::Listen | Act::ListenMuffled(_))),
-            speak: frames.map(|it| it.0).collect(),
-            muffled: if acts.iter().any(is_muffled) {
-                mask(acts, is_muffled)
-            } else {
-                Vec::new()
-            },
-            ..Plan::default()
-        }
+        plan
+    }
+
+    /// One bit for each of the `flags`, which are 0 or 1. The product gathers the low bits of eight bytes in its top byte.
+    #[inline]
+    pub fn mask(flags: [u8; 64]) -> u64 {
+        let (eights, _) = flags.as_chunks();
+        let byte = |at: usize| {
+            (u64::from_le_bytes(eights[at]).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+        };
+        u64::from_le_bytes(core::array::from_fn(byte))
     }
 
     /// The same, asleep to the end of a block of so many `slots`.
@@ -100,6 +113,10 @@ impl Plan {
         self.listen.clear();
         self.listen.extend(self.transmit.iter().map(|on| !on));
     }
+}
+
+fn ones(mask: &[u64]) -> impl Iterator<Item = usize> {
+    (mask.iter().enumerate()).flat_map(|(nth, &word)| set_bits(word).map(move |it| 64 * nth + it))
 }
 
 /// The places of a word's ones, lowest first.

@@ -72,8 +72,12 @@ impl FleetUse {
 /// In 65,536ths.
 fn sum_of_cubes(ranges: &[u16]) -> u64 {
     let times = |a: u16, b: u16| ((u32::from(a) * u32::from(b)) >> 16) as u16;
-    let cubes = ranges.iter().map(|&it| u64::from(times(times(it, it), it)));
-    cubes.sum()
+    let sum = |all: &[u16]| {
+        all.iter()
+            .map(|&it| u32::from(times(times(it, it), it)))
+            .sum::<u32>()
+    };
+    ranges.chunks(1 << 16).map(sum).map(u64::from).sum()
 }
 
 #[test]

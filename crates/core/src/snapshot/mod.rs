@@ -29,6 +29,7 @@ mod tests_of_sealing;
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -125,7 +126,10 @@ impl Snapshot {
 
     /// The same snapshot with the roster and fields of `fleet`, given the `fields` that it had.
     pub fn adopted(mut self, fields: &[Field], fleet: &Fleet) -> Self {
-        self.rows = self.rows.adopted(fields, fleet);
+        // The shared value holds the old rows, so that no others come to have their address.
+        let key = postcard::to_allocvec(&(Arc::as_ptr(&self.rows.0).addr(), fields));
+        let adopt = || (self.rows.adopted(fields, fleet), self.rows.clone());
+        self.rows = fleet.shared(&key.expect("plain data"), adopt).0;
         handovers::trim(&mut self.handovers, fleet);
         self
     }
@@ -170,6 +174,12 @@ impl Snapshot {
     /// The last run that had members. Only such a run steps the states, and ages a receipt.
     pub fn last_counted(&self) -> Option<Run> {
         self.ids().map(|id| self.rows.run(id)).max()?
+    }
+
+    /// Leaves it with no rows. Returns what keeps them from changing, and their address.
+    pub fn take_rows(&mut self) -> (Arc<dyn Send + Sync>, usize) {
+        let rows = core::mem::take(&mut self.rows).0;
+        (rows.clone(), Arc::as_ptr(&rows).addr())
     }
 
     pub fn header(&self) -> Option<&Header> {

@@ -177,9 +177,16 @@ impl Rows {
     }
 
     #[inline]
+    pub fn value(&self, id: StationId, field: usize) -> u32 {
+        self.0.get(id.into(), FIRST_VALUE + field)
+    }
+
+    #[inline]
     pub fn get(&self, id: StationId) -> Row {
         let number = |column| self.0.get(id.into(), column);
         let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(number(column)));
+        let (mut values, columns) = (Values::default(), FIRST_VALUE..self.0.columns());
+        (values.iter_mut().zip(columns)).for_each(|(it, column)| *it = number(column));
         Row {
             name: Name {
                 term,
@@ -187,7 +194,7 @@ impl Rows {
                 salt: RowSalt(number(3)),
                 epoch: number(4),
             },
-            values: core::array::from_fn(|at| number(FIRST_VALUE + at)),
+            values,
             claimed: claimed.checked_sub(1),
             claim_salt: number(5) as Salt,
             is_early: number(6) != 0,

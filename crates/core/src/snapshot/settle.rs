@@ -183,19 +183,19 @@ impl Snapshot {
         let (mut members, mut excluded) = (Vec::with_capacity(fleet.rovers()), Vec::new());
         let mut inputs = Vec::with_capacity(fleet.rovers() * fields.len());
         for id in rovers(fleet).chain(self.rows.strays(fleet)) {
-            let row = self.row(id);
+            let (written, value) = (self.rows.run(id), |field| self.rows.value(id, field));
             context.rovers += 1;
-            if row.name.run == run {
+            if written == run {
                 members.push(Member {
                     station: id,
                     input: &[],
                 });
-                inputs.extend(shown(fields, row.values));
+                inputs.extend(shown(fields, (0..fields.len()).map(value)));
                 continue;
             }
             excluded.extend(fleet.is_rover(id).then_some(id));
-            if let Some(tally) = tally.filter(|_| row.name.run >= self.season_from()) {
-                context.absent_sum += u64::from(row.values[tally]);
+            if let Some(tally) = tally.filter(|_| written >= self.season_from()) {
+                context.absent_sum += u64::from(value(tally));
             }
         }
         (members.iter_mut().zip(inputs.chunks(fields.len()))).for_each(|(it, own)| it.input = own);

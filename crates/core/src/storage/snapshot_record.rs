@@ -4,12 +4,13 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::basics::IS_SMALL;
 use crate::snapshot::{Proposal, Snapshot};
 use crate::storage::store::{encode, load};
 use crate::storage::voter::first_replica;
 use crate::{Field, Fleet, Record, Role, StationId, Store, StoreError, Write};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Kept {
     Snapshot(Snapshot),
     /// As it is saved before the vote, so that no vote waits for the algorithm.
@@ -21,25 +22,38 @@ impl Kept {
         let (Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. })) = self;
         snapshot
     }
+
+    fn snapshot_mut(&mut self) -> &mut Snapshot {
+        let (Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. })) = self;
+        snapshot
+    }
 }
 
 pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 3] {
     [
-        encode(Record::Snapshot, &(fleet.fields(), kept)),
+        encoded(fleet, kept),
         encode(Record::Adopted, &kept.snapshot().adopted_runs),
         encode(Record::Handovers, &kept.snapshot().handovers),
     ]
 }
 
+/// Stations in one process hold the same rows, which are most of the bytes.
+fn encoded(fleet: &Fleet, kept: &Kept) -> (Record, Vec<u8>) {
+    let whole = || encode(Record::Snapshot, &(fleet.fields(), kept));
+    if IS_SMALL || fleet.commons.is_none() {
+        return whole();
+    }
+    let mut rest = kept.clone();
+    let (rows, address) = rest.snapshot_mut().take_rows();
+    let key = postcard::to_allocvec(&(address, rest)).expect("plain data");
+    // It holds the rows, so that no others come to have their address.
+    fleet.shared(&key, || (whole(), rows.clone())).0
+}
+
 /// What station `id` saves as it first starts, so that a store with no snapshot is known to be a lost one.
 /// It leaves out what the store has.
 pub fn first_write(fleet: &Fleet, id: StationId, store: &dyn Store) -> Result<Write, StoreError> {
-    let empty = || {
-        encode(
-            Record::Snapshot,
-            &(fleet.fields(), Kept::Snapshot(Snapshot::new(fleet))),
-        )
-    };
+    let empty = || encoded(fleet, &Kept::Snapshot(Snapshot::new(fleet)));
     // An id that is retired now stands for the new hardware of a later epoch.
     let has_rows = fleet.roles().get(usize::from(id)) != Some(&Role::Relay);
     let mut write = first_replica(store)?;
@@ -48,14 +62,19 @@ pub fn first_write(fleet: &Fleet, id: StationId, store: &dyn Store) -> Result<Wr
 }
 
 /// What [`Record::Snapshot`] holds, after the fields that it had.
-pub(crate) fn load_kept(store: &dyn Store) -> Result<Option<(Vec<Field>, Kept)>, StoreError> {
-    let mut saved = load::<(Vec<Field>, Kept)>(store, Record::Snapshot)?;
-    if let Some((fields, Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. }))) =
-        &mut saved
-    {
-        snapshot.complete_rows(fields.len());
-    }
-    Ok(saved)
+pub(crate) fn load_kept(
+    fleet: &Fleet,
+    store: &dyn Store,
+) -> Result<Option<(Vec<Field>, Kept)>, StoreError> {
+    let Some(bytes) = store.get(Record::Snapshot)? else {
+        return Ok(None);
+    };
+    let read = || {
+        let (fields, mut kept): (Vec<Field>, Kept) = Record::Snapshot.decode(&bytes)?;
+        kept.snapshot_mut().complete_rows(fields.len());
+        Ok((fields, kept))
+    };
+    (fleet.shared(&bytes, || read().ok()).map_or_else(read, Ok)).map(Some)
 }
 
 pub(crate) fn load_snapshot(
@@ -66,9 +85,9 @@ pub(crate) fn load_snapshot(
     if !is_saved {
         return Ok(Snapshot::new(fleet));
     }
-    let (fields, mut kept) = load_kept(store)?.ok_or(StoreError::Damaged(Record::Snapshot))?;
-    let (Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. })) = &mut kept;
-    snapshot.handovers = load(store, Record::Handovers)?.unwrap_or_default();
+    let (fields, mut kept) =
+        load_kept(fleet, store)?.ok_or(StoreError::Damaged(Record::Snapshot))?;
+    kept.snapshot_mut().handovers = load(store, Record::Handovers)?.unwrap_or_default();
     let mut snapshot = match kept {
         Kept::Snapshot(snapshot) => snapshot.adopted(&fields, fleet),
         Kept::Proposal(mut proposal) => {

@@ -48,7 +48,7 @@ impl Unproven {
     /// A proposal that the station saved for its vote, if it stopped before that run's end. Only the
     /// fleet of the proposal's epoch can tell its result, and only with the runs that it adopted.
     pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Proposal>, StoreError> {
-        let kept = load_kept(store)?;
+        let kept = load_kept(fleet, store)?;
         Ok(match kept.zip(load(store, Record::Adopted)?) {
             Some(((_, Kept::Proposal(mut proposal)), runs))
                 if proposal.epoch() == fleet.epoch() =>

@@ -183,7 +183,7 @@ fn keep_lone(
                         arrivals[slot] += u16::from(ranges[slot] >= needs);
                     }
                 }
-                *listening &= !slots | pack(arrivals.map(|count| u8::from(count == 1)));
+                *listening &= !slots | Plan::mask(arrivals.map(|count| u8::from(count == 1)));
             }
         }
     }
@@ -200,16 +200,6 @@ fn needed_with(hearing: u16, needs: u16) -> Option<u16> {
             .try_into()
             .ok(),
     }
-}
-
-/// One bit for each flag. The product gathers the low bits of eight bytes in its top byte.
-#[inline]
-fn pack(flags: [u8; 64]) -> u64 {
-    let (eights, _) = flags.as_chunks();
-    let byte = |at: usize| {
-        (u64::from_le_bytes(eights[at]).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
-    };
-    u64::from_le_bytes(std::array::from_fn(byte))
 }
 
 #[inline]

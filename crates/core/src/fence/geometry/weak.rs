@@ -20,6 +20,10 @@ pub(super) struct Witnesses {
     covers: Vec<u32>,
     /// So many points at the front lie on the ring that parts the hole from other weak ground.
     on_ring: usize,
+    /// The rest ascend by their covers, and those with at most so many end here.
+    ends: [u16; 33],
+    /// The bits of all covers.
+    all: u32,
 }
 
 impl Witnesses {
@@ -35,7 +39,7 @@ impl Witnesses {
             centre: ORIGIN,
             radius_m: ring_m,
         };
-        let mut points = Vec::with_capacity(covers.len() * (covers.len() + 8) / 2);
+        let mut points = Vec::with_capacity((covers.len() + 4).pow(2));
         points.push(Vector(ring_m, 0.0));
         for &(_, cover) in covers {
             points.extend(crossings(ring, cover).into_iter().flatten());
@@ -69,10 +73,25 @@ impl Witnesses {
                 *over |= bit * u32::from(point.is_within(radius_m, cover.centre));
             }
         }
+        // Most points lie under far more covers than can be down, and a counting sort puts those last.
+        let (mut ends, mut next) = ([0; 33], on_ring as u16);
+        over[on_ring..]
+            .iter()
+            .for_each(|it: &u32| ends[it.count_ones() as usize] += 1);
+        ends.iter_mut()
+            .for_each(|it| (*it, next) = (next, next + *it));
+        let mut sorted = (points.clone(), over.clone());
+        for (&point, &over) in points.iter().zip(&over).skip(on_ring) {
+            let end = &mut ends[over.count_ones() as usize];
+            (sorted.0[usize::from(*end)], sorted.1[usize::from(*end)]) = (point, over);
+            *end += 1;
+        }
         Witnesses {
-            points,
-            covers: over,
+            points: sorted.0,
+            covers: sorted.1,
             on_ring,
+            ends,
+            all: covers.iter().fold(0, |all, it| all | it.0),
         }
     }
 
@@ -80,8 +99,9 @@ impl Witnesses {
     pub fn weak(&self, up: u32, k: u8) -> Option<impl Iterator<Item = Vector>> {
         let is_weak = move |over: &u32| (over & up).count_ones() <= k.into();
         let is_closed = !self.covers[..self.on_ring].iter().any(is_weak);
-        let points = self.points[self.on_ring..].chunks(64);
-        let batches = points.zip(self.covers[self.on_ring..].chunks(64));
+        let most = (self.all & !up).count_ones() as usize + usize::from(k);
+        let range = self.on_ring..self.ends[most.min(32)].into();
+        let batches = (self.points[range.clone()].chunks(64)).zip(self.covers[range].chunks(64));
         // A branch for each point would be guessed wrong so often that it took most of the time.
         let weak = batches.flat_map(move |(points, covers)| {
             let mark = |marks: u64, over| marks << 1 | u64::from(is_weak(over));

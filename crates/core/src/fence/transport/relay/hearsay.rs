@@ -76,12 +76,14 @@ impl Hearsay {
     }
 
     pub fn hear_heard(&mut self, context: &Context, from: Index, heard: Heard) {
-        let is_heard = |&it: &Index| heard.stations & bit(&context.layout, from, it) != 0;
-        (self.hearers).extend(is_heard(&context.station).then_some(from));
-        let up = context.layout.links(from).iter().copied().filter(is_heard);
-        self.heard_of.extend(up.chain([from]));
-        self.heard_of.sort_unstable();
-        self.heard_of.dedup();
+        let links = context.layout.links(from).iter().enumerate();
+        let up = links.filter(|it| heard.stations & Heard::bit(it.0) != 0);
+        for it in up.map(|it| *it.1).chain([from]) {
+            (self.hearers).extend((it == context.station).then_some(from));
+            if let Err(place) = self.heard_of.binary_search(&it) {
+                self.heard_of.insert(place, it);
+            }
+        }
     }
 
     /// Takes the word of a station that its own frames have a way to.
@@ -131,6 +133,5 @@ impl Hearsay {
 
 /// That of `speaker` in what `hearer` has heard. It is 0 if they are out of reach.
 fn bit(layout: &Layout, hearer: Index, speaker: Index) -> u64 {
-    let place = layout.links(hearer).iter().position(|&it| it == speaker);
-    place.map_or(0, Heard::bit)
+    (layout.links(hearer).binary_search(&speaker)).map_or(0, Heard::bit)
 }
