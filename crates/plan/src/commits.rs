@@ -1,6 +1,7 @@
 //! How often the real protocol commits in this scenario while stations are down.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
@@ -22,7 +23,8 @@ const USUAL_SLOTS: u64 = 1_500_000;
 /// A fence plays fewer. Its runs seldom abort, and its own verdict has drawn a thousand roll calls.
 const FENCED_STATION_RUNS: u64 = 3_300;
 const USUAL_RUNS: u64 = 100;
-const METERED_RUNS: u64 = 4;
+/// The first is not counted. A fleet with many stations to take the mean of plays the fewest.
+const METERED_RUNS: RangeInclusive<u64> = 2..=4;
 /// A run's memory grows with the square of its stations, and this much of that is about 10 GB.
 const SQUARES_AT_ONCE: usize = 600_000_000;
 /// A run of this many stations takes a few seconds.
@@ -118,8 +120,10 @@ pub(crate) fn metered(scenario: &Scenario, asked: &PlanQuestions) -> Result<Opti
         return Ok(None);
     }
     let (mut first, is_large) = (scenario.clone(), scenario.stations.len() > QUICK_STATIONS);
-    (first.runs, first.posts) = (METERED_RUNS, Vec::new());
-    first.faults = generate::faults(&first, asked.down_share, 0..METERED_RUNS, asked.seed);
+    let runs = FENCED_STATION_RUNS / 2 / scenario.stations.len() as u64;
+    let runs = runs.clamp(*METERED_RUNS.start(), *METERED_RUNS.end());
+    (first.runs, first.posts) = (runs, Vec::new());
+    first.faults = generate::faults(&first, asked.down_share, 0..runs, asked.seed);
     if is_large {
         first = one_run(&first, 0);
         (first.inputs, first.faults) = Default::default();

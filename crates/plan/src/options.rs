@@ -37,6 +37,9 @@ const FENCES: [ScheduleKind; 4] = [
     ScheduleKind::Aloha,
 ];
 
+/// In squares of the range, each of which takes about five relays.
+const WIDE_FLOOR: usize = 200;
+
 /// How many options a report has at most.
 pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
 
@@ -88,6 +91,16 @@ pub(crate) fn cheapest(radios: &[RadioOption], in_europe: bool) -> Option<&'stat
     best.map(|it| it.1)
 }
 
+/// Whether the rovers are so few for their floor that a fence would take thousands of relays, and several
+/// for each of them. That is not worth minutes of search unless it is asked for.
+fn is_too_wide(own: &Scenario) -> bool {
+    let mut floored = own.clone();
+    if !own.has_floor() && own.proposed_ground().is_none() {
+        floored.areas = vec![own.proposed_area()];
+    }
+    floored.floor_m2() / own.range_m.powi(2) > own.rovers().len().max(WIDE_FLOOR) as f64
+}
+
 /// The options that fit the floor, the roster and the radio, apart from a fence that it has.
 pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) -> Vec<FenceOption> {
     let option = |schedule| -> Result<FenceOption> {
@@ -101,7 +114,9 @@ pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) ->
             told_apart: ((is_audited && hides).then(|| glance(&choice, asked.seed))).transpose()?,
         })
     };
-    let others = FENCES.into_par_iter().skip(own.has_fence().into());
+    let others = FENCES
+        .into_par_iter()
+        .skip((own.has_fence() || is_too_wide(own)).into());
     let options = others.map(option).inspect(|_| asked.progress.inc(1));
     options.filter_map(Result::ok).collect()
 }

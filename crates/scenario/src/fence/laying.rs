@@ -1,5 +1,6 @@
 //! Lays a fence, with the relays that the fleet already owns.
 
+use std::convert::Infallible;
 use std::sync::Mutex;
 
 use anyhow::{Result, bail, ensure};
@@ -20,14 +21,17 @@ const SLACK: f64 = 1.2;
 const SLIVERS: f64 = 0.005;
 /// More relays must cut the loss to this share. Beside a polygon to keep out of, some is for good.
 const WORTHWHILE: f64 = 0.7;
-/// The fences that a process remembers.
+/// The answers of each kind that a process remembers.
 const REMEMBERED: usize = 32;
 
-/// All that a new fence follows from: the ground, the areas, those to keep out of, and what is asked.
-type Order = (Option<Ground>, [Vec<Vec<Place>>; 2], Design, Aim);
+/// The ground, the areas, and those to keep out of.
+type Land = (Option<Ground>, [Vec<Vec<Place>>; 2]);
 
-/// A search takes seconds, and a plan asks for the same fence for most of its radios.
-static LAID: Mutex<Vec<(Order, Fence)>> = Mutex::new(Vec::new());
+type Answers<Question, Answer> = Mutex<Vec<((Land, Question, Aim), Answer)>>;
+
+/// A search takes seconds and a trial nearly one, and a plan asks for the same ones for most of its radios.
+static LAID: Answers<Design, Fence> = Mutex::new(Vec::new());
+static SHORTFALLS: Answers<Fence, f64> = Mutex::new(Vec::new());
 
 impl Scenario {
     /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
@@ -56,23 +60,33 @@ impl Scenario {
 
     /// A fence for its floor, with ids of its own.
     pub fn new_fence(&self, design: Design, aim: Aim) -> Result<Fence> {
+        self.recalled(&LAID, (design, aim.clone()), || {
+            let terrain = self.terrain();
+            let best = terrain.lay(design, &aim)?;
+            let mended = (!best.meets_aim).then(|| terrain.mend(&best.fence, &aim));
+            let mended = mended.transpose()?.filter(|it| it.meets_aim);
+            Ok(mended.unwrap_or(best).fence)
+        })
+    }
+
+    /// What `work` gives, now or in an earlier call. It may depend only on the land, the `question` and the `aim`.
+    fn recalled<Question: PartialEq, Answer: Clone, Error>(
+        &self,
+        answers: &Answers<Question, Answer>,
+        (question, aim): (Question, Aim),
+        work: impl FnOnce() -> Result<Answer, Error>,
+    ) -> Result<Answer, Error> {
         let polygons = [self.areas.clone(), self.keep_out.clone()];
-        let order = (self.ground.clone(), polygons, design, aim);
-        // The lock is not held through the search, whose thread may take up another meanwhile.
-        let laid = || LAID.lock().expect("nothing panics under it");
-        if let Some((_, fence)) = laid().iter().find(|it| it.0 == order) {
-            return Ok(fence.clone());
+        let key = ((self.ground.clone(), polygons), question, aim);
+        // The lock is not held through the work, whose thread may take up another meanwhile.
+        let known = || answers.lock().expect("nothing panics under it");
+        if let Some((_, answer)) = known().iter().find(|it| it.0 == key) {
+            return Ok(answer.clone());
         }
-        let (terrain, aim) = (self.terrain(), &order.3);
-        let mut best = terrain.lay(design, aim)?;
-        if !best.meets_aim {
-            let mended = terrain.mend(&best.fence, aim)?;
-            best = if mended.meets_aim { mended } else { best };
-        }
-        let mut laid = laid();
-        laid.insert(0, (order, best.fence.clone()));
-        laid.truncate(REMEMBERED);
-        Ok(best.fence)
+        let (answer, mut known) = (work()?, known());
+        known.insert(0, (key, answer.clone()));
+        known.truncate(REMEMBERED);
+        Ok(answer)
     }
 
     /// As [`Self::lay_fence`], but no relay moves that stands by the floor and outside the polygons
@@ -205,11 +219,17 @@ impl Scenario {
         } else if !self.has_floor() {
             return 0.0;
         }
-        let (terrain, aim) = (self.terrain(), self.aim());
+        let tried = || Ok::<_, Infallible>(self.tried_shortfall(fence));
+        let Ok(shortfall) = self.recalled(&SHORTFALLS, (fence.clone(), self.aim()), tried);
+        shortfall
+    }
+
+    fn tried_shortfall(&self, fence: &Fence) -> f64 {
+        let (terrain, aim, range_m) = (self.terrain(), self.aim(), fence.design.range_m);
         let trial = Trial::of_standing(fence, aim.down_share);
         let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
-        let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
-        let is_frail = lost > SLACK * terrain.allowed_loss(&aim, self.range_m);
+        let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * range_m.powi(2);
+        let is_frail = lost > SLACK * terrain.allowed_loss(&aim, range_m);
         match (terrain.leak(fence), has_gaps || is_frail) {
             (Some(_), _) => (2.0 * lost).clamp(2e-6, 1.0),
             (None, true) => lost.max(1e-6),

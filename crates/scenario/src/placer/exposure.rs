@@ -201,8 +201,11 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
     let pitch_m = PITCH * range_m;
     for row in -SIDE..=SIDE {
         let west = middle + Coord::from([-SIDE, row].map(f64::from)) * pitch_m;
-        let [covers, calls, invited] =
-            [&covers, &calls, &invited].map(|it| over(it, west, pitch_m));
+        let invited = over(&invited, west, pitch_m);
+        if invited == [0; _] {
+            continue;
+        }
+        let [covers, calls] = [&covers, &calls].map(|it| over(it, west, pitch_m));
         for nth in (0..invited.len()).filter(|&it| invited[it] > 0) {
             for (kind, heard) in [(BARED, covers[nth]), (ALONE, covers[nth] + calls[nth])] {
                 if (heard as usize) < failures[kind] {
@@ -225,7 +228,7 @@ fn over(sounds: &[(Coord, f64)], west: Coord, pitch_m: f64) -> [i32; 2 * SIDE as
     let last = steps.len() - 1;
     for &(at, radius_m) in sounds {
         if let squared @ 0.0.. = radius_m * radius_m - (at.y - west.y).powi(2) {
-            let past = |x: f64| (((at.x + x - west.x) / pitch_m + 1.0) as usize).min(last);
+            let past = |x: f64| (((at.x + x - west.x) / pitch_m + 1.0) as u32 as usize).min(last);
             steps[past(-squared.sqrt())] += 1;
             steps[past(squared.sqrt())] -= 1;
         }

@@ -102,7 +102,10 @@ fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
         };
         Vec::from_iter(open.iter().map(cell))
     };
-    (0..fence.colours()).flat_map(of_colour).collect()
+    (0..fence.colours())
+        .into_par_iter()
+        .flat_map_iter(of_colour)
+        .collect()
 }
 
 /// The stations on a cell's roll that are `down` are bits.
@@ -167,7 +170,7 @@ impl Terrain {
         }));
         let feet = |disaster| (disaster, Vec::from_iter(all().map(|at| self.foot(at))));
         let disaster = trial.disaster.map(feet);
-        let whole_m = Vec::from_iter(cells.iter().map(|it| invitation_m(&it.1, 0)));
+        let whole_m: Vec<_> = cells.par_iter().map(|it| invitation_m(&it.1, 0)).collect();
 
         // Each station is down in the same number of draws, which lessens the noise.
         let downs = (trial.down_share * DRAWS as f64).round() as usize;
@@ -181,8 +184,7 @@ impl Terrain {
         let inviters = Vec::from_iter(servers.iter().map(invite));
         let all_down = |it: &Vec<usize>| (downs as f64 / DRAWS as f64).powi(it.len() as i32);
         let expected = inviters.iter().map(all_down).sum::<f64>();
-        let mut sums = [0.0; 3];
-        for down in inverted(&draws, DRAWS) {
+        let mut roll_call = |down: Vec<usize>| {
             let struck = floor.choose(rng).copied().unwrap_or_default();
             let is_spared = |it: usize| match &disaster {
                 Some((disaster, feet)) => !disaster.strikes(struck, places[it], feet[it]),
@@ -193,24 +195,33 @@ impl Terrain {
             let drawn = inviters.iter().filter(|all| all.iter().all(|&it| !up[it]));
             let luck = (expected - drawn.count() as f64) / floor.len() as f64;
             (up.iter_mut().enumerate()).for_each(|(it, up)| *up &= is_spared(it));
-            let parts = parts(&links, &up);
+            (up, luck)
+        };
+        let roll_calls = Vec::from_iter(inverted(&draws, DRAWS).into_iter().map(&mut roll_call));
+        // Cell by cell, so that each one's geometry is brought into the cache once.
+        let reaches = |((listener, cell), &whole_m): (&(usize, Cell), &f64)| {
+            let reach_m = |(up, _): &(Vec<bool>, f64)| {
+                let roll = cell.roll().iter();
+                match roll.rfold(0, |bits, &it| bits << 1 | u32::from(!up[usize::from(it)])) {
+                    _ if !up[*listener] => 0.0,
+                    0 => whole_m,
+                    down => invitation_m(cell, down),
+                }
+            };
+            Vec::from_iter(roll_calls.iter().map(reach_m))
+        };
+        let reaches_m: Vec<_> = cells.par_iter().zip(&whole_m).map(reaches).collect();
+        let mut sums = [0.0; 3];
+        for (draw, (up, luck)) in roll_calls.iter().enumerate() {
+            let parts = parts(&links, up);
             let mut sizes = vec![0; places.len()];
             let live = cells.iter().filter(|it| up[it.0]);
             live.for_each(|it| sizes[parts[it.0]] += 1);
             let largest = (0..sizes.len()).max_by_key(|&it| sizes[it]);
-            let invitation = |((listener, cell), &whole_m): (&(usize, Cell), &f64)| {
-                let bits = cell
-                    .roll()
-                    .iter()
-                    .map(|&it| u32::from(!up[usize::from(it)]));
-                let reach_m = match bits.enumerate().map(|(nth, bit)| bit << nth).sum() {
-                    _ if !up[*listener] => 0.0,
-                    0 => whole_m,
-                    down => invitation_m(cell, down),
-                };
-                (reach_m, Some(parts[*listener]) == largest)
+            let invitation = |(cell, reaches_m): (&(usize, Cell), &Vec<f64>)| {
+                (reaches_m[draw], Some(parts[cell.0]) == largest)
             };
-            let invitations = Vec::from_iter(cells.iter().zip(&whole_m).map(invitation));
+            let invitations = Vec::from_iter(cells.iter().zip(&reaches_m).map(invitation));
             let share = |joined: bool| {
                 let invites = |&(it, away_m): &(usize, f64)| {
                     away_m < invitations[it].0 && invitations[it].1 >= joined
