@@ -45,7 +45,7 @@ mod secrecy;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 pub use quiet_mesh_core::{
     Algorithm, Catalog, Field, FieldKind, MAX_FIELDS, Member, Run, Stateful, StationId,
 };
@@ -93,6 +93,24 @@ enum Cli {
     },
 }
 
+impl Cli {
+    /// Laying out every command takes a millisecond, which a client and a station are spared. None
+    /// for any other command, and wherever there is help or an error to print.
+    fn quickly() -> Option<Self> {
+        let bare = clap::Command::new("quiet-mesh");
+        let command = match std::env::args_os().nth(1)?.to_str()? {
+            "station" => bare.subcommand(commands::station::Station::augment_args(
+                clap::Command::new("station"),
+            )),
+            it if commands::client::Command::has_subcommand(it) => {
+                commands::client::Command::augment_subcommands(bare)
+            }
+            _ => return None,
+        };
+        Cli::from_arg_matches(&command.try_get_matches().ok()?).ok()
+    }
+}
+
 /// Runs the command line with the algorithms of `catalog`. Exit code 1 is a verdict (a breach or
 /// a leak) and 2 is an error.
 pub fn main(catalog: Catalog) -> ExitCode {
@@ -105,7 +123,7 @@ pub fn main(catalog: Catalog) -> ExitCode {
 fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
     quiet_mesh_testbed::die_with_launcher()?;
     let command_line = || help::arrange(Cli::command());
-    match Cli::from_arg_matches(&command_line().get_matches())? {
+    match Cli::quickly().map_or_else(|| Cli::from_arg_matches(&command_line().get_matches()), Ok)? {
         Cli::StandIn(command) => command.run(catalog),
         Cli::Check(command) => command.run(catalog),
         Cli::Audit(command) => command.run(catalog),
