@@ -411,7 +411,8 @@ impl Host for Air<'_> {
             _ => self.errands.tell_briefly(follow),
         }
         if waits {
-            self.shared.wait_for_disk(self.disk_step);
+            // The write under way, and the one that takes whatever waits behind it.
+            self.shared.wait_for_disk(2, self.disk_step);
             self.catch_up_new_epoch();
         } else if self.planning() == Planning::Pledged {
             let now = now.and_then(Result::ok).map(|it| it.time);
@@ -483,7 +484,7 @@ impl Host for Air<'_> {
 
     fn settle(&mut self) {
         if self.errands.clock_waits {
-            return self.shared.wait_for_epoch();
+            return self.shared.wait_for_disk(0, self.disk_step);
         }
         // On a fence the wait for an algorithm must end well before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();

@@ -198,12 +198,11 @@ impl Shared {
         self.disk_has_worked.notify_one();
     }
 
-    /// Waits for a change of epoch, for the write under way, and for the one that takes whatever
-    /// waits behind it. Clients may keep the disk busy for ever, so it does not wait for any more.
+    /// Waits for a change of epoch, and for at most so many `writes`, since clients may keep the disk busy for ever.
     /// Meanwhile it takes the `step`s of any job that has no thread.
-    pub(super) fn wait_for_disk(&self, step: &dyn Fn(Job)) {
+    pub(super) fn wait_for_disk(&self, writes: u64, step: &dyn Fn(Job)) {
         let mut state = self.lock();
-        let enough = state.counts.writes + 2;
+        let enough = state.counts.writes + writes;
         while !self.is_stopping() {
             let is_writing = state.saves.is_under_way() && state.counts.writes < enough;
             let is_own = |&job: &Job| {
@@ -221,12 +220,6 @@ impl Shared {
             }
         }
         (state.saves.is_due() || state.faults.any()).then(|| self.lacks_thread.notify_one());
-    }
-
-    /// The same for a change of epoch alone.
-    pub(super) fn wait_for_epoch(&self) {
-        let busy = |state: &mut State| state.is_changing_epoch() && !self.is_stopping();
-        drop(self.disk_has_worked.wait_while(self.lock(), busy));
     }
 
     /// The latest run to have ended. It waits for as long as the radio does not answer.
