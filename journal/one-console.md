@@ -58,9 +58,7 @@ The summary is made afresh from the whole file after each run, at about 0.2 s a 
 - The order form showed for a fleet with no orders, since its `display` outranked `hidden`. Only a screenshot showed it.
 - "Planned to start at this place, 51 s ago" read as a fix of 51 s ago. It now says when the plan was written.
 
-## Where reports go
-
-A position is one more `kind` of `Position`, which the map, `rovers` and the exports already show with its time. A rover's battery is one more input of `missing.rs`. Positions and records are more tables that merge as `counted` does. Urgent messages belong with `messages`.
+Reports, records and urgent messages [came later](records-at-base-camp.md).
 
 ## Not tested
 

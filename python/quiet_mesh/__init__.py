@@ -5,6 +5,7 @@
 Each call goes on through restarts of the station and lost disks, until there is a last word.
 """
 
+import base64
 import http.client
 import json
 import math
@@ -70,10 +71,20 @@ class Sender(ABC):
         return self._confirm("input", {"field": field, "set": value, "key": key})
 
     def order(
-        self, text: str, *, key: str, to: int | None = None, last_run: int | None = None
+        self,
+        text: str,
+        *,
+        key: str,
+        to: int | None = None,
+        last_run: int | None = None,
+        urgent: bool = False,
     ) -> Json:
-        """Sends an order to one rover or to all. Returns once it has arrived."""
-        return self._confirm("order", {"text": text, "to": to, "last_run": last_run, "key": key})
+        """Sends an order to one rover or to all. Returns once it has arrived.
+
+        An `urgent` one goes ahead of all others, and raises base camp's alarm.
+        """
+        body: Json = {"text": text, "to": to, "last_run": last_run, "key": key}
+        return self._confirm("order", body | ({"urgent": True} if urgent else {}))
 
     def _confirm(self, kind: str, body: Json) -> Json:
         if kind != "total" and not isinstance(body["key"], str):
@@ -123,6 +134,29 @@ class Station(Sender):
         """A run's report."""
         end = time.monotonic() + self.timeout
         return _persist(partial(self.call, f"/v1/runs/{run}"), end)
+
+    def record(self, data: bytes, *, key: str, wait: bool = True) -> Json:
+        """Sends a sample record to base camp. Returns once that has saved it.
+
+        It waits for room in a full queue, and sends the record again if the rover loses its disk.
+        Without `wait` it returns once the rover has saved it. A repeat is always safe.
+        """
+        body = {"key": key, "data": base64.b64encode(data).decode()}
+
+        def step() -> Json | None:
+            answer = self.call("/v1/records?wait=1" if wait else "/v1/records", body)
+            return answer if answer["fate"] == "delivered" or not wait else None
+
+        return _persist(step, time.monotonic() + self.timeout)
+
+    def record_fate(self, key: str) -> str:
+        """`waiting`, `delivered`, or `unknown` if the rover does not have it: send it again then."""
+        ask = partial(self.call, f"/v1/records?{urlencode({'key': key})}")
+        return str(_persist(ask, time.monotonic() + self.timeout)["fate"])
+
+    def report(self, **condition: float) -> None:
+        """Gives the next reports a `lat` and `lon`, or an `x_m` and `y_m`, or a `battery` in percent."""
+        _persist(partial(self.call, "/v1/condition", condition), time.monotonic() + self.timeout)
 
     def call(self, target: str, body: Json | None = None) -> Json:
         """One request of the HTTP API, sent once. With a body it is a POST."""

@@ -1,8 +1,8 @@
-//! Links one rover to base camp. It is a client of the station's API, and holds none of the mesh's keys.
+//! Links one rover to base camp. It is a client of the station's API, and of the fleet's keys holds only base camp's.
 //!
 //! Each part has a thread, so a broker or a station that hangs stops only what needs it. `view`
-//! watches the station and fills the `archive`, `recorder` keeps the `history`, `broker` talks MQTT,
-//! `requests` delivers inputs and orders, and `web` serves the `console` and the metrics.
+//! watches the station and fills the `archive`, `recorder` and `reports` keep the `history`, `broker` talks
+//! MQTT, `requests` delivers inputs and orders, and `web` serves the `console` and the metrics.
 
 mod archive;
 mod broker;
@@ -10,6 +10,7 @@ mod clock;
 pub mod console;
 mod dates;
 pub mod history;
+mod inbox;
 mod intake;
 mod keys;
 mod link;
@@ -20,6 +21,7 @@ mod old_keys;
 mod options;
 mod peer;
 mod recorder;
+mod reports;
 mod request;
 mod requests;
 mod senders;
@@ -29,6 +31,7 @@ mod view;
 mod web;
 mod wire;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{panic, thread};
@@ -66,6 +69,7 @@ struct Gateway {
     /// The same with its user's notes, in which `order --withdraw` outlasts the log.
     for_orders: Client,
     store: Arc<Store>,
+    history: PathBuf,
     requests: Requests,
     view: Mutex<View>,
     keys: Keys,
@@ -74,6 +78,7 @@ struct Gateway {
     reading: Mutex<Option<Reading>>,
     setting: Setting,
     has_broker: bool,
+    has_camp_key: bool,
     /// Whether every reader gets each rover's samples and place.
     shares_rovers: bool,
     /// Held while an order from the console is taken.
@@ -149,6 +154,13 @@ impl Gateway {
         self.reading.lock().expect("a panic ends the gateway")
     }
 
+    /// Clears the urgent message with this `id`, if there is one.
+    fn clear(&self, id: &str) -> Result<bool> {
+        let mut view = self.view();
+        view.edition += 1;
+        view.inbox.clear(id, &self.store)
+    }
+
     fn note_loss(&self, loss: Loss) -> Result<()> {
         let mut view = self.view();
         view.losses.note(loss, Timestamp::now());
@@ -181,7 +193,7 @@ pub async fn run(options: Options) -> Result<()> {
         signal(SignalKind::terminate())?,
     );
     let (broker, state) = (options.broker()?, options.state()?);
-    let setting = options.setting()?;
+    let (setting, camp_key) = (options.setting()?, options.camp_key()?);
     let site = web::Site::bind(&options).await?;
     let store = Store::open(&state)
         .with_context(|| format!("cannot keep the gateway's state in {}", state.display()))?;
@@ -195,6 +207,8 @@ pub async fn run(options: Options) -> Result<()> {
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),
         store,
+        history: history::History::locate(&state),
+        has_camp_key: camp_key.is_some(),
         setting,
         has_broker: broker.is_some(),
         shares_rovers: options.share_rovers,
@@ -211,11 +225,17 @@ pub async fn run(options: Options) -> Result<()> {
         start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
     }
     // The first page has the history. A step that fails is tried again, and then raises its alarm.
-    let mut recorder = Recorder::new(history::History::locate(&state));
+    let mut recorder = Recorder::default();
     _ = recorder.step(&gateway);
     let recorder = Mutex::new(recorder);
     let record = move |it: &Gateway| recorder.lock().expect("a panic ends the gateway").step(it);
     start(Part::History, Box::new(record));
+    if let Some(key) = camp_key {
+        start(
+            Part::Reports,
+            Box::new(move |it| reports::receive(it, &key)),
+        );
+    }
     tokio::select! {
         Some(error) = failures.recv() => Err(error),
         end = site.serve(gateway.clone()) => end,

@@ -1,5 +1,5 @@
-//! Signs that inputs or orders may have been lost before they reached the station. Only their senders
-//! can tell, so each sign is an alarm for a day, through any restart.
+//! Signs that inputs, orders or records may have been lost. The gateway cannot tell when that is mended,
+//! so each sign is an alarm for a day, through any restart.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +19,7 @@ pub(crate) enum Loss {
     Session,
     State,
     Access,
+    Records,
 }
 
 /// When each was last seen.
@@ -47,7 +48,13 @@ impl Losses {
 }
 
 fn alarm(loss: Loss, at: Timestamp) -> String {
+    let at = at.strftime("%Y-%m-%d %H:%M UTC");
     let why = match loss {
+        Loss::Records => {
+            return format!(
+                "the history lacks records from before {at} that another history had saved: `restore` a backup of that"
+            );
+        }
         Loss::Queue => {
             "the broker dropped a message for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
         }
@@ -57,7 +64,6 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
         Loss::Access => "the broker did not let the gateway read its topics (see its access list)",
         Loss::State => "the gateway's state was lost or put back, with whatever it had queued",
     };
-    let at = at.strftime("%Y-%m-%d %H:%M UTC");
     format!(
         "inputs or orders from before {at} may be lost: {why}. Send again each that has no final answer, with its key"
     )

@@ -2,7 +2,7 @@
 
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
 
-use crate::console::Console;
+use crate::console::{Console, Position, Rover};
 use crate::view::{Part, View};
 
 /// A figure that is not known has no sample, since a 0 would be plotted.
@@ -33,6 +33,9 @@ pub(crate) fn render(
         ("fence_relays_to_visit", "The relays that are down or low on battery", fence.map(|_| view.visits().len() as u64)),
         ("fleet_missing_rovers", "The rovers that the last result left out", attendance.map(|it| it.found.missing as u64)),
         ("fleet_change_under_way", "Whether a change of the fleet waits to take force", console.station.map(|_| console.change.is_some().into())),
+        ("fleet_reporting_rovers", "The rovers whose reports came in the last window", console.reports.as_ref().map(|it| it.found.rovers as u64)),
+        ("fleet_records", "The records that the history has", console.reports.as_ref().map(|it| it.found.records)),
+        ("gateway_urgent_messages", "The urgent messages that nobody has cleared", Some(console.urgent.len() as u64)),
         ("gateway_current", "Whether the station is known to have seen no run end since the last result", Some(is_current.into())),
         ("gateway_last_run", "The latest run to have ended at the station", view.status.as_ref().and_then(|it| it.last_run)),
         ("gateway_alarms", "The alarms of the station and the gateway", Some(view.alarms().len() as u64)),
@@ -58,7 +61,7 @@ pub(crate) fn render(
         &[],
     )?;
     (console.found_today()).inspect(|&it| today.with_label_values::<&str>(&[]).set(it as f64));
-    let of_station = |name, help| family(name, help, &["station"]);
+    let of_station = |name: &str, help: &str| family(name, help, &["station"]);
     let levels = of_station("battery_ratio", "A relay's last known charge, from 0 to 1")?;
     for battery in &view.batteries {
         let level = levels.with_label_values(&[battery.station.to_string()]);
@@ -71,10 +74,10 @@ pub(crate) fn render(
         help,
         &["station", "name", "cause"],
     )?;
-    let tallies = of_station("rover_season_samples", "A rover's counted tally")?;
-    let finds = of_station(
-        "rover_today_samples",
-        "What a rover has found in base camp's day",
+    let alarms = family(
+        "rover_alarm",
+        "An alarm in a rover's last report",
+        &["station", "alarm"],
     )?;
     for rover in &console.rovers {
         let (id, name) = (
@@ -87,8 +90,39 @@ pub(crate) fn render(
                 .with_label_values(&[&id, name, &it.cause])
                 .set(since);
         }
-        (rover.tally).inspect(|&it| tallies.with_label_values(&[&id]).set(it.into()));
-        (rover.today).inspect(|&it| finds.with_label_values(&[&id]).set(it as f64));
+        for alarm in rover.report.iter().flat_map(|it| &it.alarms) {
+            alarms.with_label_values(&[&id, alarm]).set(1.0);
+        }
+    }
+    for (name, help, value) in OF_ROVERS {
+        let gauge = of_station(name, help)?;
+        for rover in &console.rovers {
+            value(rover).inspect(|&it| {
+                gauge
+                    .with_label_values(&[rover.station.to_string()])
+                    .set(it)
+            });
+        }
     }
     TextEncoder.encode_to_string(&registry.gather())
+}
+
+type Figure = fn(&Rover) -> Option<f64>;
+
+#[rustfmt::skip]
+const OF_ROVERS: [(&str, &str, Figure); 10] = [
+    ("rover_season_samples", "A rover's counted tally", |it| Some(it.tally?.into())),
+    ("rover_today_samples", "What a rover has found in base camp's day", |it| Some(it.today? as f64)),
+    ("rover_report_time_seconds", "When the run of a rover's last report started", |it| Some(it.report.as_ref()?.moment.at?.as_second() as f64)),
+    ("rover_battery_ratio", "A rover's last reported charge, from 0 to 1", |it| Some(f64::from(it.report.as_ref()?.battery.as_ref()?.percent) / 100.0)),
+    ("rover_waiting_records", "The records that it had yet to deliver", |it| Some(it.report.as_ref()?.waiting?.into())),
+    ("rover_position_time_seconds", "When it had its last reported position", |it| Some(fix(it)?.at?.as_second() as f64)),
+    ("rover_latitude_degrees", "That position's latitude", |it| fix(it)?.lat),
+    ("rover_longitude_degrees", "Its longitude", |it| fix(it)?.lon),
+    ("rover_x_meters", "The same east of the scenario's origin", |it| fix(it)?.x_m),
+    ("rover_y_meters", "And north of it", |it| fix(it)?.y_m),
+];
+
+fn fix(rover: &Rover) -> Option<&Position> {
+    rover.position.as_ref().filter(|it| it.kind == "reported")
 }

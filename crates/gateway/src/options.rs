@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{API_LOCK, SOCKET};
+use quiet_mesh_core::reports::CampKey;
 use rumqttc::Transport;
 use tokio_rustls::TlsAcceptor;
 
@@ -25,6 +26,9 @@ pub struct Options {
     /// Where the gateway keeps its history, and what it has taken and published [default: FOLDER/gateway]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// FLEET/camp-key, which opens the rovers' reports. Each record is published as quiet-mesh/rover/ID/record
+    #[arg(long, value_name = "FILE")]
+    camp_key: Option<PathBuf>,
     /// The MQTT broker. mqtts://HOST:PORT uses TLS
     #[arg(long, value_name = "HOST:PORT")]
     mqtt: Option<String>,
@@ -108,6 +112,17 @@ impl Options {
             None => {}
         }
         Ok(setting)
+    }
+
+    pub(crate) fn camp_key(&self) -> Result<Option<CampKey>> {
+        let read = |file: &Path| {
+            let name = file.display();
+            let bytes = fs::read(file).with_context(|| format!("cannot read {name}"))?;
+            CampKey::from_bytes(&bytes).with_context(|| {
+                format!("{name} is no camp-key: `provision` writes one for a fleet with reports")
+            })
+        };
+        self.camp_key.as_deref().map(read).transpose()
     }
 
     pub(crate) fn broker(&self) -> Result<Option<Broker>> {

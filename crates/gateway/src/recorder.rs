@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
@@ -12,7 +12,7 @@ use quiet_mesh_client::Timestamp;
 use quiet_mesh_private::create_private;
 
 use crate::console::{self, Console};
-use crate::history::{History, Summary};
+use crate::history::{History, Reports, Summary};
 use crate::view::Part;
 use crate::{Gateway, archive};
 
@@ -22,8 +22,8 @@ const CURSOR: &str = "cursor";
 /// The most reports that are in memory at a time.
 const BATCH: usize = 1024;
 
+#[derive(Default)]
 pub(crate) struct Recorder {
-    path: PathBuf,
     /// A step that fails closes it, since it may be moved away or put back.
     open: Option<Open>,
     shown: Option<(Console, File)>,
@@ -34,20 +34,17 @@ struct Open {
     /// The history's edition that the view has the summary of.
     summarised: Option<i64>,
     saved: Option<Console>,
+    /// Each rover's last reports, and how far into the history they go.
+    reports: (Reports, i64),
 }
 
 impl Recorder {
-    pub fn new(path: PathBuf) -> Self {
-        let (open, shown) = (None, None);
-        Recorder { path, open, shown }
-    }
-
     pub fn step(&mut self, gateway: &Gateway) -> Result<()> {
         let kept = self.catch_up(gateway);
         let console = gateway.console(Timestamp::now())?;
         // Until its station has once answered, a restored console knows more.
         if !console.rovers.is_empty() {
-            self.show(&console)?;
+            self.show(&console, &console::latest_beside(&gateway.history))?;
             if let Some(mut open) = self.open.take() {
                 if open.saved.as_ref() != Some(&console) {
                     open.history.set_note(console::NOTE, &console)?;
@@ -59,8 +56,7 @@ impl Recorder {
         kept.inspect(|()| gateway.view().report(Part::History, None))
     }
 
-    fn show(&mut self, console: &Console) -> Result<()> {
-        let latest = console::latest_beside(&self.path);
+    fn show(&mut self, console: &Console, latest: &Path) -> Result<()> {
         if let Some((_, file)) =
             (self.shown.as_ref()).filter(|it| it.0 == *console && latest.exists())
         {
@@ -75,12 +71,13 @@ impl Recorder {
     }
 
     fn catch_up(&mut self, gateway: &Gateway) -> Result<()> {
-        let mut open = match self.open.take().filter(|_| self.path.exists()) {
+        let mut open = match self.open.take().filter(|_| gateway.history.exists()) {
             Some(open) => open,
             None => Open {
-                history: History::create(&self.path)?,
+                history: History::create(&gateway.history)?,
                 summarised: None,
                 saved: None,
+                reports: Default::default(),
             },
         };
         if let Some((fleet, _)) = gateway.rover()? {
@@ -89,7 +86,10 @@ impl Recorder {
         let (has_news, edition) = (record(&open.history, gateway)?, open.history.edition()?);
         if open.summarised.replace(edition) != Some(edition) || has_news {
             let summary = Summary::load(&open.history, &gateway.setting.zone)?;
-            gateway.view().summary = summary;
+            (open.history).update(&mut open.reports.0, &mut open.reports.1)?;
+            let mut view = gateway.view();
+            (view.summary, view.reports) = (summary, open.reports.0.clone());
+            view.history_edition += 1;
         }
         self.open = Some(open);
         Ok(())

@@ -12,7 +12,8 @@ use quiet_mesh_core::{Place, Role};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::history::Summary;
+use crate::history::{Reports, Summary};
+use crate::inbox::Inbox;
 use crate::loss::{LOSSES, Losses};
 use crate::senders::{SENDERS, Senders};
 use crate::store::Store;
@@ -42,6 +43,7 @@ pub(crate) enum Part {
     Topics,
     Delivery,
     History,
+    Reports,
 }
 
 #[derive(Default)]
@@ -61,6 +63,12 @@ pub(crate) struct View {
     /// Those that the history has yet to get, oldest first. A station keeps only its last.
     pub unrecorded_rows: Vec<Rows>,
     pub summary: Summary,
+    pub reports: Reports,
+    /// Grows whenever those two are read from the history.
+    pub history_edition: u64,
+    pub inbox: Inbox,
+    /// Whether `--camp-key` has been the fleet's.
+    pub has_opened_reports: bool,
     /// The station's last run before its present one, and when that gave way, if the gateway saw it do so.
     run_before: Option<(Option<Run>, Timestamp)>,
     /// The runs that have aborted since the last with a result.
@@ -91,6 +99,7 @@ impl View {
             store.get(LAST_WORD)?.unwrap_or_default();
         view.losses = store.get(LOSSES)?.unwrap_or_default();
         view.senders = store.get(SENDERS)?.unwrap_or_default();
+        view.inbox = Inbox::load(store)?;
         view.map = store.get(MAP)?.unwrap_or_default();
         view.unrecorded_rows.extend(view.rows.clone());
         for from in (0..archive::end(store)?.0).step_by(BATCH) {
@@ -109,6 +118,10 @@ impl View {
             Part::Delivery => (
                 "no input or order is held up",
                 "inputs or orders are held up",
+            ),
+            Part::Reports => (
+                "reports are opened",
+                "reports are not saved, so records wait on their rovers",
             ),
             Part::History => (
                 "the history is kept",
@@ -138,8 +151,12 @@ impl View {
         self.parts.get(&part).map(Option::is_none)
     }
 
-    /// The gateway's own, and those that the station last gave.
     pub fn alarms(&self) -> Vec<String> {
+        self.inbox.alarms().chain(self.troubles()).collect()
+    }
+
+    /// The gateway's own alarms, and those that the station last gave.
+    fn troubles(&self) -> Vec<String> {
         let of_station = self.status.iter().flat_map(|it| &it.alarms);
         let lasting = self.parts.values().flatten().chain(of_station).cloned();
         (lasting
@@ -151,12 +168,13 @@ impl View {
     /// The same, each with the first time that it was asked for here.
     pub fn dated_alarms(&mut self, now: Timestamp) -> Vec<(String, Timestamp)> {
         let since = |text: &String| self.alarms_since.get(text).copied().unwrap_or(now);
-        let dated = Vec::from_iter(self.alarms().iter().map(|it| (it.clone(), since(it))));
+        let dated = Vec::from_iter(self.troubles().iter().map(|it| (it.clone(), since(it))));
         self.alarms_since = dated.iter().cloned().collect();
         dated
     }
 
     fn note(&mut self, report: &RunReport) {
+        self.edition += u64::from(self.inbox.take(report));
         match report.status {
             _ if report.decision().is_some() => self.aborted.retain(|&it| it > report.run),
             RunStatus::Aborted => _ = self.aborted.insert(report.run),

@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::console::{orders, render};
+use crate::inbox::to_clear;
 use crate::options::{self, Options, is_loopback};
 use crate::request::MAX_BYTES;
 use crate::{Gateway, RETRY_PAUSE, metrics, peer};
@@ -263,7 +264,14 @@ async fn order(
             &format!("an order has at most {MAX_BYTES} bytes, sent at once"),
         ));
     };
-    let answer = spawn_blocking(move || orders::send(&gateway, &body.to_bytes())).await??;
+    let body = body.to_bytes();
+    if let Some(id) = to_clear(&body) {
+        return Ok(match spawn_blocking(move || gateway.clear(&id)).await?? {
+            true => plain(200, "it is cleared"),
+            false => plain(404, "no urgent message has this id"),
+        });
+    }
+    let answer = spawn_blocking(move || orders::send(&gateway, &body)).await??;
     let status = if answer["fate"] == "refused" {
         422
     } else {

@@ -33,12 +33,15 @@ const shoot = (page, name) => page.screenshot({ path: picture.replace(".png", `-
 const sees = (page, part, pattern) => page.locator(part).filter({ hasText: pattern }).first().waitFor();
 
 // Neither page is ever loaded again.
-await sees(desk, "#missing li", /Larch 1 #7 since run 1, \d\d:\d\d, \d+ \w+ ago/);
+await sees(desk, "#missing li", /Larch 1 #7 since run 2, \d\d:\d\d, \d+ \w+ ago/);
 await sees(desk, "#visits li", /Relay \d+: down/);
 await sees(desk, "#visits li", /low battery[^]*Battery 15% in run \d+/);
 await sees(desk, "#figures", new RegExp(`of ${rovers}rovers counted[^]*\\d+samples today`));
-assert.equal(await desk.locator(".mark.planned").count(), rovers);
-assert.equal(await desk.locator(".mark.low.named").count(), 1);
+await sees(desk, "#missing li", /Cedar 2 #12[^]*battery may be flat[^]*Last report in run \d+[^]*Battery 4%\. It was at 3\d\.\d+, -11\d\.\d+, \d+ \w+ ago/);
+await sees(desk, "#to-check li", /Hazel 1 #5[^]*Battery 15%/);
+await sees(desk, "#figures", /rovers reported[^]*Records saved so far: [1-9]/);
+await desk.waitForFunction((count) => document.querySelectorAll(".mark.reported").length >= count - 1, rovers);
+assert.ok((await desk.locator(".mark.low.named").count()) > 0);
 assert.ok((await desk.locator(".mark.down").count()) > 0 && (await desk.locator(".floor path").count()) > 0);
 assert.equal(await desk.locator("#finders table").last().locator("a").count(), 10);
 
@@ -59,6 +62,23 @@ await sees(desk, "#orders li", /To Cedar 1 #2: <img src=x> Return & \{\{ 6 \* 7 
 assert.ok(run("inbox", "demo/fleet/station-2").includes(text));
 run("order", "demo/fleet/station-3", "<img src=y> Flat tyre", "--to", "Camp");
 await sees(phone, "#messages li", /From Elm 1 #3: <img src=y> Flat tyre/);
+
+// An urgent message is a banner on every page, until one of them clears it.
+run("order", "demo/fleet/station-3", "<img src=z> `MAYDAY`", "--urgent");
+await sees(phone, "#urgent p", /Urgent from Elm 1 #3: <img src=z> `MAYDAY`[^]*ago\. It was at/);
+await sees(desk, "#urgent p", /MAYDAY/);
+assert.match(await desk.title(), /URGENT/);
+await shoot(phone, "urgent");
+await phone.getByRole("button", { name: "Clear" }).tap();
+await desk.locator("#urgent p").waitFor({ state: "hidden" });
+await sees(desk, "#messages li", /MAYDAY[^]*Cleared at/);
+await desk.getByLabel("To", { exact: true }).selectOption("all");
+await desk.getByLabel("The order").fill("Evacuate");
+await desk.getByLabel("Urgent").check();
+await desk.getByRole("button", { name: "Send" }).click();
+await sees(desk, "#orders li", /Urgent, to all: Evacuate[^]*Delivered/);
+await desk.getByRole("button", { name: "Clear" }).click();
+await phone.locator("#urgent p").waitFor({ state: "hidden" });
 assert.equal((await phone.locator("img").count()) + (await desk.locator("img").count()), 0);
 await phone.getByLabel("The order").fill("x".repeat(2000));
 await phone.getByRole("button", { name: "Send" }).tap();
@@ -86,7 +106,7 @@ const fits = () => phone.evaluate(() => document.documentElement.scrollWidth <= 
 assert.ok(await fits(), "a phone scrolls sideways");
 await phone.getByLabel("Find a station").fill("lARCH 1");
 await phone.keyboard.press("Enter");
-await sees(phone, "#chosen", /^Larch 1 \(#7\): Missing\. The plan, written \d+ \w+ ago, starts it at 3\d\.\d+, -11\d\.\d+\.$/);
+await sees(phone, "#chosen", /^Larch 1 \(#7\): Missing\. .* at 3\d\.\d+, -11\d\.\d+/);
 const [mark, map] = [await phone.locator(".mark.chosen circle").boundingBox(), await phone.locator("#map").boundingBox()];
 assert.ok(Math.abs(mark.x + mark.width / 2 - map.x - map.width / 2) < 2 && mark.width > 8 && mark.width < 20);
 await phone.screenshot({ path: picture.replace(".png", "-zoomed.png") });

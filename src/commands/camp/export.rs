@@ -1,10 +1,10 @@
 //! `quiet-mesh export`.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use quiet_mesh_client::{StationId, Timestamp};
@@ -13,7 +13,8 @@ use quiet_mesh_gateway::console::{Console, Position, time_zone};
 use quiet_mesh_gateway::history::{Decided, History, Moment, Period, Span, Timeline};
 use quiet_mesh_private::create_private;
 
-use super::formats::{Cell, Format, Table};
+use super::formats::{Cell, Format, Table, label, maybe, place, time, whole};
+use super::reports::{Choice, RECORD, REPORT};
 
 const TALLY: &str = "tally";
 const SPAN: &str = "season day first_run last_run time time_is_estimated runs exact";
@@ -26,7 +27,7 @@ const POSITION: &str = "position position_time x_m y_m lat lon";
 pub struct Export {
     /// The folder of the gateway's rover, its --state, or a backup
     folder: PathBuf,
-    /// What each line is of. A period alone gives the fleet's totals, `rover` alone has a line for each season, and `relay` gives the fence as it stands
+    /// What each line is of. A period alone gives the fleet's totals, `rover` alone has a line for each season, `report` has each position and battery, or with a period the last, `record` each sample record, and `relay` the fence as it stands
     #[arg(long, value_delimiter = ',', default_value = "rover,day")]
     by: Vec<By>,
     /// Only this rover, by its name or id. Repeat it for several
@@ -58,10 +59,10 @@ enum By {
     Run,
     Day,
     Season,
+    Report,
+    Record,
     Relay,
 }
-
-type Output = Table<BufWriter<Box<dyn Write>>>;
 
 impl Export {
     pub(super) fn run(self) -> Result<()> {
@@ -74,16 +75,12 @@ impl Export {
             true => console.relays.iter().any(|it| is_placed(&it.position)),
             false => {
                 self.is_by_rover()
-                    && console
-                        .rovers
-                        .iter()
-                        .flat_map(|it| &it.position)
-                        .any(is_placed)
+                    && (console.rovers.iter().flat_map(|it| &it.position)).any(is_placed)
             }
         };
         ensure!(
             has_places || self.format() != Format::Gpx,
-            "GPX holds only places on Earth, and these lines have none: it needs --by rover or --by relay, a fleet that was planned in degrees, and for rovers the gateway's --scenario"
+            "GPX holds only places on Earth, and these lines have none: it needs --by rover, report, record or relay, and positions in degrees or a fleet that was planned in them"
         );
         ensure!(
             self.out
@@ -108,7 +105,10 @@ impl Export {
     }
 
     fn is_by_rover(&self) -> bool {
-        self.by.contains(&By::Rover) || !self.rover.is_empty()
+        [By::Rover, By::Report, By::Record]
+            .iter()
+            .any(|it| self.by.contains(it))
+            || !self.rover.is_empty()
     }
 
     fn format(&self) -> Format {
@@ -117,7 +117,7 @@ impl Export {
         self.format.or(named).unwrap_or(Format::Csv)
     }
 
-    fn begin(&self, columns: &[&str], more: Vec<String>) -> Result<Output> {
+    fn begin(&self, columns: &[&str], more: Vec<String>) -> Result<Table> {
         let out: Box<dyn Write> = match &self.out {
             Some(path) => Box::new(
                 create_private(path).with_context(|| format!("cannot write {}", path.display()))?,
@@ -128,14 +128,10 @@ impl Export {
             .iter()
             .flat_map(|it| it.split(' '))
             .map(str::to_owned);
-        Table::new(
-            self.format(),
-            columns.chain(more).collect(),
-            BufWriter::with_capacity(1 << 16, out),
-        )
+        Table::new(self.format(), columns.chain(more).collect(), out)
     }
 
-    fn relays(&self, console: &Console, zone: &TimeZone) -> Result<Output> {
+    fn relays(&self, console: &Console, zone: &TimeZone) -> Result<Table> {
         ensure!(
             self.by.len() == 1
                 && self.rover.is_empty()
@@ -172,21 +168,49 @@ impl Export {
         Ok(table)
     }
 
-    fn periods(&self, history: &History, console: &Console, zone: &TimeZone) -> Result<Output> {
-        let periods = [(By::Run, Period::Run), (By::Day, Period::Day)];
+    fn periods(&self, history: &History, console: &Console, zone: &TimeZone) -> Result<Table> {
+        let periods = [
+            (By::Run, Period::Run),
+            (By::Day, Period::Day),
+            (By::Season, Period::Season),
+            (By::Report, Period::Run),
+        ];
         let period = periods
             .iter()
             .find(|it| self.by.contains(&it.0))
             .map_or(Period::Season, |it| it.1);
         let [since, until] =
             [&self.since, &self.until].map(|it| it.as_deref().map(|it| day(it, zone)).transpose());
-        let (days, timeline) = ([since?, until?], Timeline::load(history, zone)?);
+        let choice = Choice {
+            history,
+            timeline: Timeline::load(history, zone)?,
+            zone,
+            origin: console.origin,
+            period,
+            days: [since?, until?],
+            season: self.season,
+            rovers: self.names(console)?,
+        };
+        match [By::Report, By::Record].map(|it| self.by.contains(&it)) {
+            [true, true] => bail!("reports and records have other columns: export each by itself"),
+            [false, false] => {}
+            [is_of_reports, _] => {
+                let [head, rest] = if is_of_reports { REPORT } else { RECORD };
+                let mut table = self.begin(&[head, rest, POSITION], Vec::new())?;
+                let add = if is_of_reports {
+                    Choice::reports
+                } else {
+                    Choice::records
+                };
+                return add(&choice, &mut table).map(|()| table);
+            }
+        }
         let spans = |needs_rows| {
-            let spans = timeline.spans(period, days, needs_rows).into_iter();
-            Vec::from_iter(spans.filter(|it| {
-                self.season
-                    .is_none_or(|season| it.end.season == Some(season))
-            }))
+            let spans = choice
+                .timeline
+                .spans(period, choice.days, needs_rows)
+                .into_iter();
+            Vec::from_iter(spans.filter(|it| self.season.is_none() || it.end.season == self.season))
         };
         let texts = |it: &Span| {
             let day = it.end.day.filter(|_| period != Period::Season);
@@ -200,12 +224,7 @@ impl Export {
                     "warning: the gateway has no rows of {count} of the {all} periods. Their samples are in the next lines of their season, if it has any"
                 );
             }
-            return self.rovers(
-                history,
-                console,
-                zone,
-                of_rovers.iter().map(|it| (it, texts(it))),
-            );
+            return self.rovers(&choice, console, of_rovers.iter().map(|it| (it, texts(it))));
         }
         let mut table = self.begin(&[SPAN, "found season_total counted missing"], Vec::new())?;
         for span in spans(false) {
@@ -221,37 +240,46 @@ impl Export {
         Ok(table)
     }
 
-    fn rovers<'a>(
-        &self,
-        history: &History,
-        console: &Console,
-        zone: &TimeZone,
-        spans: impl Iterator<Item = (&'a Span<'a>, [Option<String>; 2])>,
-    ) -> Result<Output> {
-        let planned = |it: &Option<Position>| time(it.as_ref()?.at, zone);
-        let rovers = BTreeMap::from_iter(
-            console
-                .rovers
-                .iter()
-                .map(|it| (it.station, (it, planned(&it.position)))),
-        );
+    /// The rovers that are asked for, of all that the fleet has had.
+    fn names<'a>(&self, console: &'a Console) -> Result<BTreeMap<StationId, Option<&'a str>>> {
+        let rovers = console
+            .rovers
+            .iter()
+            .map(|it| (it.station, it.name.as_deref()));
         let retired = console
             .retired
             .iter()
             .map(|it| (it.station, it.name.as_deref()));
-        let names = BTreeMap::from_iter(
-            rovers
-                .iter()
-                .map(|(&id, it)| (id, it.0.name.as_deref()))
-                .chain(retired),
-        );
+        let mut names = BTreeMap::from_iter(rovers.chain(retired));
         let chosen = self.rover.iter().map(|it| find_station(it, names.clone()));
         let chosen = chosen.collect::<Result<Vec<_>, _>>()?;
+        names.retain(|id, _| chosen.is_empty() || chosen.contains(id));
+        Ok(names)
+    }
+
+    fn rovers<'a>(
+        &self,
+        choice: &Choice,
+        console: &Console,
+        spans: impl Iterator<Item = (&'a Span<'a>, [Option<String>; 2])>,
+    ) -> Result<Table> {
+        let (history, names) = (choice.history, &choice.rovers);
+        // A rover's latest report says nothing of an earlier period.
+        let lasting = console.rovers.iter().filter_map(|it| {
+            let position = it.position.clone().filter(|it| it.kind != "reported")?;
+            Some((it.station, (time(position.at, choice.zone), position)))
+        });
+        let lasting = BTreeMap::from_iter(lasting);
         let mut fields = history.fields()?;
         fields.retain(|it| it != TALLY);
         let more = fields.iter().map(|it| format!("input.{it}")).collect();
         let mut table = self.begin(
-            &[SPAN, "station name found tally missed_runs", POSITION],
+            &[
+                SPAN,
+                "station name found tally missed_runs",
+                POSITION,
+                "battery",
+            ],
             more,
         )?;
         let read = |field: &str, it: &Decided| {
@@ -280,45 +308,40 @@ impl Export {
                     .into_iter()
                     .for_each(|it| *it += 1);
             }
-            let mut line = Vec::from(head(span, &texts));
-            for (&id, &name) in names
-                .iter()
-                .filter(|it| chosen.is_empty() || chosen.contains(it.0))
-            {
+            let head = head(span, &texts);
+            let reports = history
+                .reports_in(span.runs[0].moment.run..=span.runs[span.runs.len() - 1].moment.run)?;
+            for (&id, &name) in names {
                 let (tally, missed) = (value(&tallies, id), missed[usize::from(id)]);
                 // Otherwise it was not on the roster then.
                 if tally.is_none() && missed == 0 && others.iter().all(|it| value(it, id).is_none())
                 {
                     continue;
                 }
-                let (position, at) = rovers
-                    .get(&id)
-                    .map_or((None, None), |it| (it.0.position.as_ref(), it.1.as_deref()));
+                let reported = choice.position(reports.get(id));
+                let (position, at) = match (&reported, lasting.get(&id)) {
+                    ((None, _), Some((at, position))) => (Some(position), at.as_deref()),
+                    ((position, at), _) => (position.as_ref(), at.as_deref()),
+                };
                 let found = Cell::Whole(span.growth(value(&base, id), tally));
-                line.truncate(SPAN_COLUMNS);
-                line.extend([
+                let own = [
                     whole(id),
                     Cell::Text(name),
                     found,
                     maybe(tally),
                     whole(missed),
-                ]);
-                line.extend(place(position, at));
+                ];
+                let battery = [maybe(reports.get(id).and_then(|it| Some(it.battery?.1)))];
+                let mut line = [&head[..], &own, &place(position, at), &battery].concat();
                 line.extend(others.iter().map(|it| maybe(value(it, id))));
-                table.add(
-                    &name.map_or_else(|| format!("rover {id}"), str::to_owned),
-                    position,
-                    &line,
-                )?;
+                table.add(&label(id, name), position, &line)?;
             }
         }
         Ok(table)
     }
 }
 
-const SPAN_COLUMNS: usize = 8;
-
-fn head<'a>(span: &Span, [day, time]: &'a [Option<String>; 2]) -> [Cell<'a>; SPAN_COLUMNS] {
+fn head<'a>(span: &Span, [day, time]: &'a [Option<String>; 2]) -> [Cell<'a>; 8] {
     let Moment {
         run, is_estimated, ..
     } = span.end.moment;
@@ -334,30 +357,6 @@ fn head<'a>(span: &Span, [day, time]: &'a [Option<String>; 2]) -> [Cell<'a>; SPA
     ]
 }
 
-fn place<'a>(position: Option<&'a Position>, at: Option<&'a str>) -> [Cell<'a>; 6] {
-    let real = |get: fn(&Position) -> Option<f64>| Cell::Real(position.and_then(get));
-    [
-        Cell::Word(position.map(|it| &*it.kind)),
-        Cell::Word(at),
-        real(|it| Some(it.x_m)),
-        real(|it| Some(it.y_m)),
-        real(|it| it.lat),
-        real(|it| it.lon),
-    ]
-}
-
-fn whole(number: impl TryInto<i64>) -> Cell<'static> {
-    maybe(Some(number))
-}
-
-fn maybe(number: Option<impl TryInto<i64>>) -> Cell<'static> {
-    Cell::Whole(number.and_then(|it| it.try_into().ok()))
-}
-
-fn time(at: Option<Timestamp>, zone: &TimeZone) -> Option<String> {
-    Some(at?.to_zoned(zone.clone()).strftime("%FT%T%:z").to_string())
-}
-
 fn day(text: &str, zone: &TimeZone) -> Result<Date> {
     let today = zone.to_datetime(Timestamp::now()).date();
     match text {
@@ -370,14 +369,8 @@ fn day(text: &str, zone: &TimeZone) -> Result<Date> {
 
 /// A reader that has gone, as `head` does, is no error.
 fn has_no_reader(error: &anyhow::Error) -> bool {
-    let of_csv = |it: &csv::Error| match it.kind() {
-        csv::ErrorKind::Io(it) => Some(it.kind()),
-        _ => None,
-    };
-    let kind = (error.downcast_ref().map(io::Error::kind))
-        .or(error
-            .downcast_ref()
-            .and_then(serde_json::Error::io_error_kind))
-        .or(error.downcast_ref().and_then(of_csv));
-    kind == Some(io::ErrorKind::BrokenPipe)
+    let of_json = error
+        .downcast_ref()
+        .and_then(serde_json::Error::io_error_kind);
+    error.downcast_ref().map(io::Error::kind).or(of_json) == Some(io::ErrorKind::BrokenPipe)
 }

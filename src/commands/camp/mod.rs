@@ -2,6 +2,7 @@
 
 mod export;
 mod formats;
+mod reports;
 
 use std::path::{Path, PathBuf};
 
@@ -16,7 +17,7 @@ use crate::commands::terminal::{counted, print, quoted};
 pub enum Command {
     /// Show base camp's console: who is missing, the totals, and the relays to visit
     Rovers(Rovers),
-    /// Export base camp's history by rover, day or season, as CSV, GeoJSON or GPX
+    /// Export base camp's history of tallies, reports and records, by rover, day or season, as CSV, GeoJSON or GPX
     Export(export::Export),
     /// Add base camp's history to a backup. Nothing that the backup has is lost
     Backup(Copy),

@@ -9,8 +9,8 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::SOCKET;
-use quiet_mesh_core::{Origin, Role, Run};
+use quiet_mesh_client::{Client, NewRecord, SOCKET};
+use quiet_mesh_core::{Origin, Role, Run, StationId};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
 use quiet_mesh_testbed::layout::{FLEET, LOGS};
@@ -19,7 +19,9 @@ use quiet_mesh_testbed::{ClusterSettings, LAUNCHER};
 use crate::commands::terminal::print;
 
 const PACE_S: f64 = 5.0;
+const REPORT_BYTES: usize = 128;
 const GLANCE: Duration = Duration::from_millis(50);
+const GLANCES_A_RECORD: usize = 40;
 const NAMES: [&str; 10] = [
     "Alder", "Birch", "Cedar", "Elm", "Fir", "Hazel", "Juniper", "Larch", "Maple", "Oak",
 ];
@@ -27,6 +29,9 @@ const NAMES: [&str; 10] = [
 /// Names the rovers, puts them on Earth, and has one rover and one relay die, and another rover come and go.
 pub(super) fn stage(scenario: &mut Scenario, settings: &mut ClusterSettings) {
     scenario.algorithms.push("orders".to_owned());
+    if scenario.has_fence() {
+        scenario.class.reports = REPORT_BYTES;
+    }
     let (lat, lon) = (36.1, -112.1);
     scenario.origin = Some(Origin { lat, lon });
     for id in scenario.rovers().into_iter().map(usize::from) {
@@ -42,7 +47,7 @@ pub(super) fn stage(scenario: &mut Scenario, settings: &mut ClusterSettings) {
         stations: vec![station],
     };
     let relay = scenario.ids_of(Role::Relay).get(2).copied();
-    let for_good = relay.into_iter().chain([7]).map(|it| crash(it, 1, None));
+    let for_good = (relay.map(|it| crash(it, 1, None)).into_iter()).chain([crash(7, 2, None)]);
     let visits = (3..scenario.runs)
         .step_by(12)
         .map(|it| crash(12, it, Some(it + 4)));
@@ -83,8 +88,13 @@ fn serve(scenario: &Scenario, saved: &Path, out: &Path, is_over: &AtomicBool) ->
             return Ok(());
         }
     }
-    for (place, id) in scenario.ids_of(Role::Relay).into_iter().enumerate() {
-        let percent = if place == 8 { 15 } else { 60 + place * 7 % 40 };
+    let low_relay = scenario.ids_of(Role::Relay).get(8).copied();
+    for id in 0..scenario.stations.len() as StationId {
+        let percent = match id {
+            12 => 4,
+            _ if id == 5 || Some(id) == low_relay => 15,
+            _ => 60 + id % 40,
+        };
         fs::write(folder(id).join("battery"), format!("{percent}\n"))?;
     }
     let log = out.join(LOGS).join("gateway.log");
@@ -94,11 +104,29 @@ fn serve(scenario: &Scenario, saved: &Path, out: &Path, is_over: &AtomicBool) ->
         .arg(folder(0))
         .arg("--scenario")
         .arg(saved);
+    if scenario.class.reports > 0 {
+        gateway
+            .arg("--camp-key")
+            .arg(out.join(FLEET).join("camp-key"));
+    }
     gateway
         .env(LAUNCHER, process::id().to_string())
         .env("QUIET_MESH_LOG", "info");
     let (mut gateway, mut is_open) = (gateway.stderr(File::create(&log)?).spawn()?, false);
+    let (rovers, mut glances) = (scenario.rovers(), 0..);
     while goes_on() {
+        if let Some(nth) = glances.next().filter(|it| it % GLANCES_A_RECORD == 0) {
+            let nth = nth / GLANCES_A_RECORD;
+            let data = format!(r#"{{"rock": "basalt", "grams": {}}}"#, 40 + nth * 37 % 300).into();
+            let record = NewRecord {
+                key: Some(format!("core-{nth}")),
+                data,
+            };
+            // A rover that is down finds nothing.
+            _ = Client::new(folder(rovers[nth % rovers.len()]))
+                .with_timeout(20 * GLANCE)
+                .send_record(&record, Duration::ZERO);
+        }
         if !is_open {
             let said = fs::read_to_string(&log)?;
             ensure!(gateway.try_wait()?.is_none(), "{said}");

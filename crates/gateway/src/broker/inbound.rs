@@ -8,6 +8,7 @@ use quiet_mesh_client::Timestamp;
 
 use super::{Session, date};
 use crate::clock::Reading;
+use crate::inbox::to_clear;
 use crate::intake::{Batch, Origin};
 use crate::loss::Loss;
 use crate::message::{asks_for_date, is_sender};
@@ -36,6 +37,7 @@ impl Session<'_> {
             self.dating.idle_tries = 0;
         }
         self.recall_heard(&messages);
+        self.hear_records(&messages)?;
         let newest = self.results.newest.as_ref();
         let reading = (*self.gateway.reading()).or(newest.and_then(Reading::at_start_of));
         let mut batch = Batch::new(self.fleet_id.clone(), self.now(), reading);
@@ -69,6 +71,9 @@ impl Session<'_> {
         if asks_for_date(&message.payload) {
             self.dating.is_due = true;
             return Ok(());
+        }
+        if let Some(id) = to_clear(&message.payload).filter(|_| kind == Kind::Order) {
+            return self.gateway.clear(&id).map(drop);
         }
         let is_catching_up = self.dating.is_catching_up();
         if is_catching_up && self.link.broker.backlog.fetch_add(1, Relaxed) + 1 == USUAL_QUEUE {

@@ -5,19 +5,21 @@
 mod date;
 mod inbound;
 mod outbound;
+mod records;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{RunReport, Timestamp};
+use quiet_mesh_client::{RunReport, StationId, Timestamp};
 use quiet_mesh_core::{Receipt, Stamp};
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use self::date::Dating;
+use self::records::Records;
 use crate::link::Link;
 use crate::loss::Loss;
 use crate::view::Part;
@@ -26,6 +28,9 @@ use crate::{Gateway, archive};
 
 /// How long subscribers get to come back to a broker that has forgotten them.
 const GRACE: Duration = Duration::from_secs(3);
+
+/// An alarm names so many of the topics that are dropped.
+const NAMED: usize = 12;
 
 const IDLE: Duration = Duration::from_millis(100);
 
@@ -37,6 +42,8 @@ struct Session<'a> {
     fleet: &'a str,
     own: String,
     fleet_id: String,
+    station: StationId,
+    records: Records,
     /// The newest committed result that any gateway has published. This one's state may be a backup.
     published: Option<RunReport>,
     /// When that run was first heard of.
@@ -80,7 +87,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     // Every broker takes an id of 23 letters and digits.
     let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
     let id = format!("quietmesh{hash:.14}");
-    let [mark, heard_mark, old_heard_mark] = ["result", "heard-date", "heard"]
+    let [mark, heard_mark, old_heard_mark, records] = ["result", "heard-date", "heard", "records"]
         .map(|it| format!("{it}/{}:{}/{}", broker.host, broker.port, broker.prefix));
     if broker.locks.get().is_none() {
         let host = broker.host.replace("localhost", "127.0.0.1");
@@ -108,6 +115,8 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         fleet: &broker.prefix,
         own,
         fleet_id: fleet,
+        station,
+        records: Records::load(records + "#", &gateway.store)?,
         published: None,
         published_at: Timestamp::MAX,
         results,
@@ -150,7 +159,7 @@ impl Session<'_> {
     fn publish_from_store(&mut self) -> Result<()> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
-        (self.said, self.answered) = Default::default();
+        (self.said, self.answered, self.records.done) = Default::default();
         self.dating.is_due = true;
         self.greet()?;
         self.gateway.ask_the_time()?;
@@ -165,8 +174,10 @@ impl Session<'_> {
                 self.link.broker.backlog.store(0, Relaxed);
                 self.gateway.view().report(Part::Broker, None);
             }
-            let is_behind =
-                self.publish_fates()? | self.publish_results()? | self.publish_runs()?;
+            let is_behind = self.publish_fates()?
+                | self.publish_results()?
+                | self.publish_runs()?
+                | (self.gateway.has_camp_key && self.publish_records()?);
             self.publish_state()?;
             self.publish_console()?;
             self.link.renew_online();
@@ -175,7 +186,12 @@ impl Session<'_> {
             self.check_for_gap()?;
             self.dating.may_be_denied |= self.link.dropped().next().is_some();
             let date = self.dating.is_dropped().then(|| self.topic(date::TOPIC));
-            let dropped = Vec::from_iter(self.link.dropped().chain(date.as_deref())).join(", ");
+            let dropped = Vec::from_iter(
+                date.as_deref()
+                    .into_iter()
+                    .chain(self.link.dropped().take(NAMED)),
+            )
+            .join(", ");
             let advice = format!(
                 "{dropped}. Mend its access list, so that the gateway can write and read them, or its limit on a message's length"
             );
@@ -190,11 +206,16 @@ impl Session<'_> {
 
     /// Subscribes to what it publishes, and learns how far the broker has the archive.
     fn greet(&mut self) -> Result<()> {
-        let own = ["cursor", "online", "fate", "alarms", "console"].map(|it| self.topic(it));
+        let own =
+            ["cursor", "online", "fate", "alarms", "console", "urgent"].map(|it| self.topic(it));
         let shared = ["result", "rows", "fence"].map(|it| format!("{}/{it}", self.fleet));
         let [cursor, online, ..] = &own;
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
         (self.link).subscribe(&[&own[..], &shared].concat(), QoS::AtMostOnce)?;
+        if self.gateway.has_camp_key {
+            let topics = [self.turn_topic(), format!("{}/rover/+/report", self.fleet)];
+            self.link.subscribe(&topics, QoS::AtMostOnce)?;
+        }
         // What it has retained comes before the echo.
         let is_online = self.gateway.view().is_up(Part::Station) == Some(true);
         self.say(online.clone(), is_online.into())?;

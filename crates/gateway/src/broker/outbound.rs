@@ -251,7 +251,27 @@ impl Session<'_> {
             return Ok(());
         }
         self.console_at = Some(Instant::now());
-        let console = self.gateway.console_for(self.gateway.shares_rovers)?;
+        let mut console = self.gateway.console_for(true)?;
+        // An access list of a fleet that has never had one need not know the topic.
+        if !console.urgent.is_empty() || !self.gateway.view().inbox.cleared.is_empty() {
+            self.say(self.topic("urgent"), json!(console.urgent))?;
+        }
+        for rover in console
+            .rovers
+            .iter()
+            .filter(|it| it.report.is_some() && self.gateway.has_camp_key)
+        {
+            let mut report = json!(rover.report);
+            (report["station"], report["name"]) = (json!(rover.station), json!(rover.name));
+            report["position"] = json!(rover.position.as_ref().filter(|it| it.kind != "planned"));
+            self.say(
+                format!("{}/rover/{}/report", self.fleet, rover.station),
+                report,
+            )?;
+        }
+        if !self.gateway.shares_rovers {
+            console = console.without_secrets();
+        }
         self.say(self.topic("console"), json!(console))
     }
 

@@ -1,20 +1,18 @@
 //! Draws the console from what the station last said, and from the history.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
-use quiet_mesh_client::{AbortReport, Run, StationId, Timestamp};
-use quiet_mesh_core::{Place, Role};
-use quiet_mesh_scenario::Located;
+use quiet_mesh_client::{AbortReport, LOW_BATTERY, Run, StationId, Timestamp};
+use quiet_mesh_core::{Origin, Place, Role};
 
 use super::findings::{
     Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Heard, Message, Position,
-    Relay, Rover, SILENT_AFTER_S, Tallies,
+    Relay, Report, Rover, SILENT_AFTER_S, Tallies, Window,
 };
 use super::missing::absence;
 use super::setting::Setting;
+use crate::inbox::Received;
 use crate::view::{Part, View};
-
-const MESSAGES: usize = 20;
 
 /// How a station's alarm goes on to name a command for what the console shows.
 const POINTER: &str = ": `quiet-mesh status` says which";
@@ -22,6 +20,7 @@ const POINTER: &str = ": `quiet-mesh status` says which";
 struct Present<'a> {
     view: &'a View,
     setting: &'a Setting,
+    origin: Option<Origin>,
     /// The last run to have ended, unless the station may not know.
     last_run: Option<Run>,
 }
@@ -35,6 +34,7 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
     let present = Present {
         view,
         setting,
+        origin: view.map.origin.or(setting.origin),
         last_run: last_run.filter(|_| blindness.is_none()),
     };
     let today = setting.zone.to_datetime(now).date();
@@ -74,6 +74,14 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
         last_run,
         time_zone: setting.zone.iana_name().map(str::to_owned),
         today,
+        origin: present.origin,
+        urgent: view
+            .inbox
+            .urgent
+            .iter()
+            .map(|it| present.message(it))
+            .collect(),
+        reports: present.window(),
         doubt: blindness.or_else(|| present.lack_of_results()),
         alarms: alarms.into_iter().map(alarm).collect(),
         change: (status.and_then(|it| it.next_epoch.as_ref())).map(|it| Change {
@@ -107,7 +115,12 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
         relays: present.relays(),
         has_orders: status.is_some_and(|it| it.algorithm.contains("orders")),
         orders: Vec::new(),
-        messages: present.messages(),
+        messages: view
+            .inbox
+            .latest
+            .iter()
+            .map(|it| present.message(it))
+            .collect(),
     }
 }
 
@@ -171,18 +184,27 @@ impl Present<'_> {
     }
 
     fn position(&self, kind: &str, at: Option<Timestamp>, place: Place) -> Position {
-        let origin = self.view.map.origin.or(self.setting.origin);
-        // A centimetre is finer than any survey.
-        let round = |it: f64, steps: f64| (it * steps).round() / steps;
-        let Located { lat, lon, .. } = Located::new(place, origin);
-        Position {
-            kind: kind.to_owned(),
-            at,
-            x_m: round(place.x_m, 1e2),
-            y_m: round(place.y_m, 1e2),
-            lat: lat.map(|it| round(it, 1e7)),
-            lon: lon.map(|it| round(it, 1e7)),
+        Position::new(kind, at, place, self.origin)
+    }
+
+    fn charge(&self, (run, percent): (Run, u8)) -> Charge {
+        let (is_low, moment) = (
+            percent < LOW_BATTERY,
+            self.view.summary.timeline.moment(run),
+        );
+        Charge {
+            percent,
+            is_low,
+            moment,
         }
+    }
+
+    /// A window can follow its run's end.
+    fn window(&self) -> Option<Finding<Window>> {
+        let runs = || self.view.reports.iter().map(|it| it.1.run);
+        let (run, records) = (runs().max()?, self.view.summary.records);
+        let rovers = runs().filter(|&it| it == run).count();
+        Some(self.find(run, run + 1, Window { rovers, records }))
     }
 
     /// All but their samples.
@@ -200,20 +222,34 @@ impl Present<'_> {
         let parked = BTreeMap::from_iter(view.map.fence.iter().map(|it| (it.station, it.place)));
         let position = |id: StationId| match parked.get(&id) {
             Some(&place) => Some(self.position("fence", None, place)),
-            None => Some(self.position("planned", setting.planned_at, *setting.starts.get(&id)?)),
+            None => (view
+                .reports
+                .get(id)
+                .and_then(|it| Position::reported(it, &view.summary.timeline, self.origin)))
+            .or_else(|| {
+                Some(self.position("planned", setting.planned_at, *setting.starts.get(&id)?))
+            }),
         };
         let mut rovers = Vec::from_iter(roster.iter().map(|entry| {
             let (station, departure) = (entry.station, departures.get(&entry.station));
-            Rover {
+            let mut rover = Rover {
                 station,
                 name: entry.name.clone(),
                 is_counted: (last.filter(|_| departure.is_some() || has_row(station)))
                     .map(|_| departure.is_none()),
-                absence: departure.map(|it| absence(view, station, it)),
+                absence: None,
+                report: view.reports.get(station).map(|it| Report {
+                    moment: view.summary.timeline.moment(it.run),
+                    battery: it.battery.map(|it| self.charge(it)),
+                    alarms: it.alarms.names().map(str::to_owned).collect(),
+                    waiting: Some(it.waiting),
+                }),
                 position: position(station),
                 tally: None,
                 today: None,
-            }
+            };
+            rover.absence = departure.map(|it| absence(view, setting, &rover, it));
+            rover
         }));
         rovers.sort_by_key(|it| it.absence.as_ref().map_or(Run::MAX, |it| it.since.run));
         rovers
@@ -251,11 +287,7 @@ impl Present<'_> {
                 name: view.name(station),
                 position: self.position("fence", None, fixed.place),
                 state: state.to_owned(),
-                battery: battery.map(|it| Charge {
-                    percent: it.percent,
-                    is_low: it.is_low(),
-                    moment: view.summary.timeline.moment(it.run),
-                }),
+                battery: battery.map(|it| self.charge((it.run, it.percent))),
                 visit: rank(station).map(|it| visits[it].why.clone()),
             }
         }));
@@ -263,16 +295,20 @@ impl Present<'_> {
         relays
     }
 
-    /// Several runs can carry one.
-    fn messages(&self) -> Vec<Message> {
-        let (timeline, mut seen) = (&self.view.summary.timeline, HashSet::new());
-        let carried = (timeline.decided.iter().rev()).flat_map(|it| it.inbox.iter().rev());
-        let once = carried.filter(|it| seen.insert((it.from, it.id, &it.text)));
-        let message = once.take(MESSAGES).map(|it| Message {
-            from: it.from,
-            text: it.text.clone(),
-            given: timeline.moment(it.given.unwrap_or(it.run)),
-        });
-        message.collect()
+    fn message(&self, Received { id, order, heard }: &Received) -> Message {
+        let given = self
+            .view
+            .summary
+            .timeline
+            .moment(order.given.unwrap_or(heard.run));
+        Message {
+            id: id.clone(),
+            from: order.from,
+            to: order.to,
+            urgent: order.urgent,
+            cleared_at: self.view.inbox.cleared.get(id).copied(),
+            text: order.text.clone(),
+            given: if given.at.is_some() { given } else { *heard },
+        }
     }
 }

@@ -6,11 +6,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use jiff::SignedDuration;
 use jiff::civil::Date;
 use quiet_mesh_client::{RosterEntry, Run, StationId, Timestamp};
+use quiet_mesh_core::{Origin, Place, reports};
+use quiet_mesh_scenario::Located;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Census, Day, History, Moment};
+use crate::history::{Census, Day, History, Latest, Moment, Timeline};
 
 /// Its name among the history's notes, from which a backup has the names and places.
 pub(crate) const NOTE: &str = "console";
@@ -27,6 +30,10 @@ pub struct Console {
     /// The zone of its days, if that has a name.
     pub time_zone: Option<String>,
     pub today: Date,
+    /// What the places in metres are measured from.
+    pub origin: Option<Origin>,
+    /// The urgent messages that nobody has cleared, the newest first.
+    pub urgent: Vec<Message>,
     /// Why the findings are not current.
     pub doubt: Option<Doubt>,
     pub alarms: Vec<Alarm>,
@@ -40,6 +47,8 @@ pub struct Console {
     pub heard: Option<Finding<Heard>>,
     /// The run that each rover's `tally` and `today` are as of.
     pub tallies: Option<Finding<Tallies>>,
+    /// The last window of reports that was opened here.
+    pub reports: Option<Finding<Window>>,
     /// Those that have been missing longest come first.
     pub rovers: Vec<Rover>,
     /// The stations that have left the fleet. The history may have their samples.
@@ -109,12 +118,33 @@ pub struct Tallies {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// How many rovers reported in it, and how many records the history has in all.
+    pub rovers: usize,
+    pub records: u64,
+}
+
+/// A rover's last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub moment: Moment,
+    pub battery: Option<Charge>,
+    pub alarms: Vec<String>,
+    /// The records that the rover had yet to deliver.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting: Option<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rover {
     pub station: StationId,
     pub name: Option<String>,
     /// None if no run that is known here has had it on its roster.
     pub is_counted: Option<bool>,
     pub absence: Option<Absence>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub report: Option<Report>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
     /// Its samples of this season, and of today.
@@ -138,13 +168,13 @@ pub struct Absence {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Position {
-    /// `fence` for a place in the fence that is in force, or `planned` for where the scenario starts a rover.
+    /// `reported`, `fence` for a place in the fence that is in force, or `planned` for where the scenario starts a rover.
     pub kind: String,
-    /// When the scenario's file was written. A place in the fence holds until a change.
+    /// When the rover had that fix, or the scenario's file was written. A place in the fence holds until a change.
     pub at: Option<Timestamp>,
-    pub x_m: f64,
-    pub y_m: f64,
-    /// If the fleet was planned in degrees.
+    /// A position has both kinds of coordinates only if the fleet was planned in degrees.
+    pub x_m: Option<f64>,
+    pub y_m: Option<f64>,
     pub lat: Option<f64>,
     pub lon: Option<f64>,
 }
@@ -184,6 +214,8 @@ pub struct Order {
     pub sent_at: Timestamp,
     pub to: Option<StationId>,
     pub text: String,
+    #[serde(default)]
+    pub urgent: bool,
     /// As at the topic `fate`.
     pub fate: String,
     /// The run that carried it.
@@ -194,7 +226,14 @@ pub struct Order {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
+    /// What clears it.
+    #[serde(default)]
+    pub id: String,
     pub from: StationId,
+    pub to: Option<StationId>,
+    #[serde(default)]
+    pub urgent: bool,
+    pub cleared_at: Option<Timestamp>,
     pub text: String,
     /// The first run that could have carried it.
     pub given: Moment,
@@ -205,6 +244,63 @@ pub struct Message {
 /// A gateway that hangs in a write keeps the history locked, and that is when this is most needed.
 pub(crate) fn latest_beside(history: &Path) -> PathBuf {
     history.with_added_extension("console")
+}
+
+impl Position {
+    pub(super) fn new(
+        kind: &str,
+        at: Option<Timestamp>,
+        place: Place,
+        origin: Option<Origin>,
+    ) -> Self {
+        let Located { lat, lon, .. } = Located::new(place, origin);
+        Position::rounded(kind, at, Some(place), lat.zip(lon))
+    }
+
+    /// The `latest` that a rover has reported.
+    pub fn reported(latest: &Latest, timeline: &Timeline, origin: Option<Origin>) -> Option<Self> {
+        let (run, position, age_s) = latest.position?;
+        let age = SignedDuration::from_secs(age_s.into());
+        let at = timeline
+            .moment(run)
+            .at
+            .and_then(|it| it.checked_sub(age).ok());
+        Some(match position {
+            reports::Position::Metres { x_m, y_m } => {
+                Position::new("reported", at, Place { x_m, y_m }, origin)
+            }
+            reports::Position::Degrees { lat, lon } => {
+                let place = origin.and_then(|it| it.place(lat, lon).ok());
+                Position::rounded("reported", at, place, Some((lat, lon)))
+            }
+        })
+    }
+
+    /// A centimetre is finer than any survey.
+    fn rounded(
+        kind: &str,
+        at: Option<Timestamp>,
+        place: Option<Place>,
+        degrees: Option<(f64, f64)>,
+    ) -> Self {
+        let round = |(a, b): (f64, f64), steps: f64| {
+            ((a * steps).round() / steps, (b * steps).round() / steps)
+        };
+        let (x_m, y_m) = place.map(|it| round((it.x_m, it.y_m), 1e2)).unzip();
+        let (kind, (lat, lon)) = (kind.to_owned(), degrees.map(|it| round(it, 1e7)).unzip());
+        Position {
+            kind,
+            at,
+            x_m,
+            y_m,
+            lat,
+            lon,
+        }
+    }
+
+    pub(super) fn place(&self) -> Option<Place> {
+        (self.x_m.zip(self.y_m)).map(|(x_m, y_m)| Place { x_m, y_m })
+    }
 }
 
 impl Doubt {
@@ -238,6 +334,7 @@ impl Console {
                 console.attendance.as_mut().map(|it| &mut it.is_current),
                 console.heard.as_mut().map(|it| &mut it.is_current),
                 console.tallies.as_mut().map(|it| &mut it.is_current),
+                console.reports.as_mut().map(|it| &mut it.is_current),
                 console.fence.as_mut().map(|it| &mut it.is_current),
             ];
             let alarms = console.alarms.iter_mut().map(|it| &mut it.is_current);
@@ -246,11 +343,12 @@ impl Console {
         Ok(console)
     }
 
-    /// Leaves out what the mesh hides best: each rover's samples, and where it is.
+    /// Leaves out what the mesh hides best: each rover's samples and records, and where it is.
     pub(crate) fn without_secrets(mut self) -> Self {
         self.tallies = None;
         for rover in &mut self.rovers {
             (rover.tally, rover.today) = (None, None);
+            rover.report.iter_mut().for_each(|it| it.waiting = None);
             rover.position.take_if(|it| it.kind != "fence");
         }
         self

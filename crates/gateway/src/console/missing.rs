@@ -1,34 +1,61 @@
 //! Why a rover may be missing. A run only says that it was not heard, so each cause is a hint.
 
-use quiet_mesh_client::StationId;
-
-use super::findings::Absence;
+use super::findings::{Absence, Rover};
+use super::setting::Setting;
 use crate::history::Departure;
 use crate::view::View;
 
 /// Fewer rovers that leave in one run may do so by chance, and so may under a tenth of the fleet.
 const CROWD: usize = 5;
 
-pub(super) fn absence(view: &View, station: StationId, departure: &Departure) -> Absence {
+/// A fix can be wrong by so much.
+const FIX_ERROR_M: f64 = 20.0;
+
+pub(super) fn absence(
+    view: &View,
+    setting: &Setting,
+    rover: &Rover,
+    departure: &Departure,
+) -> Absence {
     let Departure { others, rovers, .. } = *departure;
     let last_run = view.summary.timeline.decided.last().map(|it| it.moment.run);
     let upkeep = view.fence.as_ref().map(|it| &it.upkeep);
     let has_hole = upkeep.is_some_and(|it| !it.unserved.is_empty() || !it.cut_off.is_empty());
-    let battery = (view.batteries.iter()).find(|it| it.station == station && it.is_low());
+    let report = rover.report.as_ref();
+    let parked = view
+        .batteries
+        .iter()
+        .find(|it| it.station == rover.station && it.is_low());
+    let battery = report
+        .and_then(|it| it.battery.as_ref())
+        .filter(|it| it.is_low);
+    let battery =
+        (battery.map(|it| (it.percent, it.moment.run))).or(parked.map(|it| (it.percent, it.run)));
+    let fix = rover.position.as_ref().filter(|it| it.kind == "reported");
+    let off_floor_m = fix.and_then(|it| setting.off_floor_m(it.place()?));
     let saw_it_leave = departure.last_counted.is_some();
     let (cause, why) = match () {
-        _ if let Some(it) = battery => (
+        _ if report.is_some_and(|it| Some(it.moment.run) >= last_run) => (
+            "reporting",
+            "It is on, since it has reported: a rover that has just started, or lost its disk, sits a run out".to_owned(),
+        ),
+        _ if let Some((percent, run)) = battery => (
             "battery",
-            format!(
-                "Its battery may be flat: it had {}% in run {}",
-                it.percent, it.run
-            ),
+            format!("Its battery may be flat: it had {percent}% in run {run}"),
+        ),
+        _ if off_floor_m.is_some_and(|it| it > FIX_ERROR_M) => (
+            "strayed",
+            "It may have strayed: it was off the floor when it last reported".to_owned(),
         ),
         _ if has_hole && let Some(relay) = departure.relays.first() => (
             "fence",
             format!(
                 "It may be on floor that the fence no longer serves: it left as relay {relay} fell silent"
             ),
+        ),
+        _ if report.is_some_and(|it| !it.alarms.is_empty()) => (
+            "alarm",
+            "It may be broken: it had an alarm when it last reported".to_owned(),
         ),
         _ if saw_it_leave && others + 1 >= CROWD.max(rovers / 10) => (
             "crowd",

@@ -13,7 +13,7 @@ mod tests;
 pub(crate) use draw::draw;
 pub use findings::{
     Absence, Alarm, Attendance, Change, Charge, Console, Doubt, Fence, Finding, Heard, Message,
-    Order, Position, Relay, Rover, Tallies,
+    Order, Position, Relay, Report, Rover, Tallies, Window,
 };
 pub(crate) use findings::{NOTE, latest_beside};
 pub use render::lines;

@@ -65,6 +65,7 @@ pub(crate) fn list(gateway: &Gateway) -> Result<Vec<Order>> {
             sent_at,
             to: order.to,
             text: order.text,
+            urgent: order.urgent,
             fate: news["fate"].as_str().unwrap_or_default().to_owned(),
             carried: (news["run"].as_u64()).map(|it| gateway.view().summary.timeline.moment(it)),
             detail: news["message"].as_str().map(str::to_owned).or(detail),

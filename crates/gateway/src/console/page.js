@@ -5,6 +5,7 @@ const CLOSEST_M = 60;
 const byId = (id) => document.getElementById(id);
 // A page whose address has a password in it may fetch no address that has.
 const here = (path) => new URL(path, location.origin + location.pathname);
+const post = (body) => fetch(here("orders"), { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body), signal: AbortSignal.timeout(LOST_MS) });
 const map = byId("map");
 const drawn = new Map([...document.querySelectorAll("[data-live]")].map((it) => [it.id, it.outerHTML]));
 let heardAt = Date.now();
@@ -114,9 +115,10 @@ map.onwheel = (event) => {
   zoom(2 ** (-event.deltaY / 200), event);
 };
 document.onclick = (event) => {
-  const { dataset, hash } = event.target.closest("[data-zoom], .mark, a[href^='#station-']") ?? { dataset: {} };
+  const { dataset, hash } = event.target.closest("[data-zoom], [data-clear], .mark, a[href^='#station-']") ?? { dataset: {} };
   if (hash) event.preventDefault();
-  if (dataset.zoom) zoom(Number(dataset.zoom));
+  if (dataset.clear) post({ clear: dataset.clear }).then(refresh).catch(() => {});
+  else if (dataset.zoom) zoom(Number(dataset.zoom));
   else if (hash || dataset.station) choose(dataset.station ?? hash.replace("#station-", ""));
 };
 byId("find").onchange = ({ target }) => {
@@ -133,14 +135,13 @@ byId("find").onchange = ({ target }) => {
 // The same order again has the same key, so one whose answer was lost is carried once.
 byId("order")?.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const order = { text: byId("text").value, to: byId("to").value === "all" ? undefined : Number(byId("to").value) };
-  if (draft?.text !== order.text || draft?.to !== order.to) draft = { ...order, key: `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
+  const order = { text: byId("text").value, to: byId("to").value === "all" ? undefined : Number(byId("to").value), urgent: byId("is-urgent").checked || undefined };
+  if (Object.keys(order).some((it) => draft?.[it] !== order[it])) draft = { ...order, key: `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
   try {
-    const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(draft), signal: AbortSignal.timeout(LOST_MS) };
-    const answer = await fetch(here("orders"), request);
+    const answer = await post(draft);
     const text = await answer.text();
     byId("answer").textContent = answer.ok ? "" : `Not sent: ${answer.status === 422 ? JSON.parse(text).message : text}`;
-    if (answer.ok) [draft, byId("text").value] = [undefined, ""];
+    if (answer.ok) [draft, byId("text").value, byId("is-urgent").checked] = [undefined, "", false];
   } catch {
     byId("answer").textContent = "The gateway did not answer, and may have the order. Send it again: it is carried once.";
   }

@@ -7,14 +7,18 @@ use jiff::tz::TimeZone;
 use minijinja::Environment;
 use minijinja::value::Serde;
 use quiet_mesh_client::Timestamp;
+use quiet_mesh_core::Place;
 use serde_json::{Value, json};
 
-use super::findings::{Console, Rover};
+use super::findings::{Console, Report, Rover};
 use super::setting::{Setting, time_zone};
 
 pub(crate) const SCRIPT: &str = include_str!("page.js");
 
 const TOP_FINDERS: usize = 10;
+
+/// The whole map has the rovers that are within this of the floor or the fence.
+const STRAY_M: f64 = 5_000.0;
 
 pub(crate) fn page(
     console: &Console,
@@ -25,7 +29,7 @@ pub(crate) fn page(
     let more = json!({
         "sees_secrets": sees_secrets,
         "may_order": may_order,
-        "lines": setting.lines,
+        "lines": setting.ground.lines,
         "areas": setting.areas,
         "frame": frame(console, setting),
     });
@@ -69,6 +73,11 @@ fn prepare(
             .to_string()
     );
     facts["found_today"] = json!(console.found_today());
+    let needs_care =
+        |it: &Report| !it.alarms.is_empty() || it.battery.as_ref().is_some_and(|it| it.is_low);
+    let to_check = (console.rovers.iter())
+        .filter(|it| it.absence.is_none() && it.report.as_ref().is_some_and(needs_care));
+    facts["to_check"] = json!(Vec::from_iter(to_check));
     facts["top_today"] = top(|it| it.today);
     facts["top_season"] = top(|it| it.tally.map(i64::from));
     let (mut templates, today) = (Environment::new(), zone.to_datetime(now).date());
@@ -106,10 +115,18 @@ fn age(at: Timestamp, now: Timestamp) -> String {
 fn frame(console: &Console, setting: &Setting) -> Option<[f64; 4]> {
     let stations = (console.rovers.iter().flat_map(|it| &it.position))
         .chain(console.relays.iter().map(|it| &it.position));
-    let floor = setting.lines.iter().flatten().map(|it| it.place);
+    let (fixes, fixed): (Vec<_>, Vec<_>) = stations.partition(|it| it.kind == "reported");
+    let floor = setting.ground.lines.iter().flatten().map(|it| it.place);
     let floor = floor.chain(setting.areas.iter().flatten().copied());
-    let points = (stations.map(|it| (it.x_m, it.y_m))).chain(floor.map(|it| (it.x_m, it.y_m)));
-    let [left, top, right, bottom] = (points.map(|(x, y)| [x, -y, x, -y])).reduce(|a, b| {
+    let known = Vec::from_iter(floor.chain(fixed.iter().filter_map(|it| it.place())));
+    // One wild fix must not shrink all else to a dot.
+    let is_near =
+        |fix: &Place| known.is_empty() || known.iter().any(|it| it.distance(*fix) < STRAY_M);
+    let fixes = fixes.iter().filter_map(|it| it.place()).filter(is_near);
+    let corners = fixes
+        .chain(known.iter().copied())
+        .map(|it| [it.x_m, -it.y_m, it.x_m, -it.y_m]);
+    let [left, top, right, bottom] = corners.reduce(|a, b| {
         [
             a[0].min(b[0]),
             a[1].min(b[1]),

@@ -6,13 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use jiff::tz::TimeZone;
 use quiet_mesh_client::{StationId, Timestamp};
-use quiet_mesh_core::{GroundPoint, Origin, Place};
+use quiet_mesh_core::{Ground, Origin, Place};
 use quiet_mesh_scenario::Survey;
 
 pub(crate) struct Setting {
     pub zone: TimeZone,
     /// The floor's centre lines, and the corners of each area beyond it.
-    pub lines: Vec<Vec<GroundPoint>>,
+    pub ground: Ground,
     pub areas: Vec<Vec<Place>>,
     pub origin: Option<Origin>,
     /// Where the scenario starts each rover that drives, and when it was written.
@@ -30,15 +30,21 @@ pub fn time_zone(name: Option<&str>) -> Result<TimeZone> {
 
 impl Setting {
     pub fn new(zone: TimeZone) -> Self {
-        let (lines, areas, origin, starts, planned_at) = Default::default();
+        let (ground, areas, origin, starts, planned_at) = Default::default();
         Setting {
             zone,
-            lines,
+            ground,
             areas,
             origin,
             starts,
             planned_at,
         }
+    }
+
+    /// How far a `place` is from the floor, if that is known to be its centre lines alone.
+    pub fn off_floor_m(&self, place: Place) -> Option<f64> {
+        (!self.ground.lines.is_empty() && self.areas.is_empty())
+            .then(|| self.ground.distance_m(place))
     }
 
     /// Takes the ground and the rovers' places from the scenario in a `folder`.
@@ -51,7 +57,7 @@ impl Setting {
             .filter(|it| it.1.is_free_rover());
         self.starts = rovers.map(|(id, it)| (id, it.place)).collect();
         self.planned_at = written.and_then(|it| it.try_into().ok());
-        self.lines = scenario.ground.unwrap_or_default().lines;
+        self.ground = scenario.ground.unwrap_or_default();
         (self.areas, self.origin) = (scenario.areas, scenario.origin);
         Ok(())
     }

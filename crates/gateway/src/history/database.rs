@@ -1,8 +1,9 @@
-//! Every run's report and rows, in one SQLite file.
+//! Every run's report and rows, and the rovers' reports and records, in one SQLite file.
 //!
 //! Invariant: a write only adds to what is known, save that a station can take back an abort. So any write can be
 //! repeated, and to back up or to restore is to merge one history into another.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,13 +11,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{Rows, Run, RunReport, RunStatus, Timestamp};
 use quiet_mesh_private::{create_private_folder, open_private};
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row, params};
+use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Tells a history from any other SQLite file.
 const APPLICATION: i64 = 0x514d_4853;
-const VERSION: i64 = 1;
+const VERSION: i64 = 2;
 
 /// A run's `rank` is 0 with no record, 1 if it aborted, 2 if it was learned and 3 if it committed. `by_id` is a JSON
 /// list. A season's `last_run` is the last that is known to be in it.
@@ -25,6 +26,16 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, rank INTEGER NOT NULL, started_ms INTEGER, report TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS counted (field TEXT NOT NULL, run INTEGER NOT NULL, by_id TEXT NOT NULL, UNIQUE (field, run));
     CREATE TABLE IF NOT EXISTS seasons (season INTEGER PRIMARY KEY, first_run INTEGER NOT NULL, last_run INTEGER NOT NULL);";
+
+/// Version 2 adds these. A window has the reports that one `camp` heard, and a record's `run` is that of its window.
+const REPORTS_SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS windows (run INTEGER NOT NULL, camp INTEGER NOT NULL, saved_ms INTEGER NOT NULL, reports BLOB NOT NULL,
+        UNIQUE (run, camp));
+    CREATE TABLE IF NOT EXISTS assemblers (station INTEGER PRIMARY KEY, state BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS records (station INTEGER NOT NULL, id TEXT NOT NULL, run INTEGER NOT NULL, place INTEGER NOT NULL,
+        key TEXT NOT NULL, data BLOB NOT NULL, UNIQUE (station, id));
+    CREATE INDEX IF NOT EXISTS records_of_rover ON records (station, run, place);
+    CREATE INDEX IF NOT EXISTS records_of_run ON records (run);";
 
 const KEEP_BEST_RUN: &str = "ON CONFLICT DO UPDATE SET
     report = iif(excluded.rank > rank, excluded.report, report),
@@ -89,7 +100,7 @@ impl History {
         let history = History { database, path };
         if may_be_new && history.pragma("schema_version")? == 0 {
             history.database.execute_batch(&format!(
-                "BEGIN IMMEDIATE; PRAGMA application_id = {APPLICATION}; PRAGMA user_version = {VERSION}; {SCHEMA} COMMIT;"
+                "BEGIN IMMEDIATE; PRAGMA application_id = {APPLICATION}; PRAGMA user_version = 1; {SCHEMA} COMMIT;"
             ))?;
         }
         let (application, version) = (
@@ -98,6 +109,15 @@ impl History {
         );
         ensure!(application == APPLICATION, "it is no gateway's history");
         ensure!(version <= VERSION, "a later release wrote it");
+        if version < VERSION {
+            // A backup that is only read stays as it is.
+            history.database.execute_batch(&match may_be_new {
+                true => format!(
+                    "BEGIN IMMEDIATE; PRAGMA user_version = {VERSION}; {REPORTS_SCHEMA} COMMIT;"
+                ),
+                false => REPORTS_SCHEMA.replace("TABLE", "TEMP TABLE"),
+            })?;
+        }
         Ok(history)
     }
 
@@ -120,19 +140,39 @@ impl History {
         Ok(transaction.commit()?)
     }
 
-    fn execute(&self, sql: &str, values: impl Params) -> Result<usize> {
+    pub(super) fn execute(&self, sql: &str, values: impl Params) -> Result<usize> {
         Ok(self.database.prepare_cached(sql)?.execute(values)?)
     }
 
-    fn all<T>(&self, sql: &str, read: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+    pub(super) fn all<T>(&self, sql: &str, read: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
         let mut query = self.database.prepare(sql)?;
         query.query_and_then([], read)?.collect()
     }
 
-    fn json<T: DeserializeOwned>(&self, sql: &str, values: impl Params) -> Result<Option<T>> {
+    pub(super) fn each(
+        &self,
+        sql: &str,
+        values: impl Params,
+        take: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
         let mut query = self.database.prepare_cached(sql)?;
-        let text: Option<String> = query.query_row(values, |it| it.get(0)).optional()?;
-        Ok(text.map(|it| serde_json::from_str(&it)).transpose()?)
+        query.query_and_then(values, take)?.collect()
+    }
+
+    pub(super) fn first<T>(
+        &self,
+        sql: &str,
+        values: impl Params,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let mut query = self.database.prepare_cached(sql)?;
+        query.query_and_then(values, read)?.next().transpose()
+    }
+
+    fn json<T: DeserializeOwned>(&self, sql: &str, values: impl Params) -> Result<Option<T>> {
+        self.first(sql, values, |it| {
+            Ok(serde_json::from_str(it.get_ref(0)?.as_str()?)?)
+        })
     }
 
     pub(crate) fn note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
@@ -213,6 +253,14 @@ impl History {
         self.all("SELECT * FROM seasons ORDER BY season", read)
     }
 
+    /// When each window was saved whose run has no time here, as before that run has ended.
+    pub(super) fn untimed_windows(&self) -> Result<BTreeMap<Run, Timestamp>> {
+        let sql = "SELECT run, saved_ms FROM windows WHERE run IN
+            (SELECT run FROM windows EXCEPT SELECT run FROM runs WHERE started_ms NOT NULL)";
+        let read = |it: &Row| Ok((it.get(0)?, Timestamp::from_millisecond(it.get(1)?)?));
+        Ok(self.all(sql, read)?.into_iter().collect())
+    }
+
     /// What `keep` makes of each run's best report, in order.
     pub(super) fn reports<T>(&self, keep: impl Fn(RunReport) -> T) -> Result<Vec<T>> {
         self.all("SELECT report, started_ms FROM runs ORDER BY run", |row| {
@@ -250,6 +298,15 @@ impl History {
              INSERT OR IGNORE INTO main.counted SELECT * FROM source.counted;
              INSERT OR {on_conflict} INTO main.notes SELECT * FROM source.notes;"
         ))?;
+        if self.pragma("user_version")? == VERSION {
+            // A record that was sent again keeps the run in which it first came, and so its turn.
+            transaction.execute_batch(&format!(
+                "INSERT OR IGNORE INTO main.windows SELECT * FROM source.windows;
+                 INSERT OR {on_conflict} INTO main.assemblers SELECT * FROM source.assemblers;
+                 INSERT INTO main.records SELECT * FROM source.records WHERE true
+                     ON CONFLICT DO UPDATE SET run = excluded.run, place = excluded.place WHERE excluded.run < run;"
+            ))?;
+        }
         transaction.commit()?;
         let sql = "SELECT count(*) FROM main.runs";
         Ok(into.database.query_row(sql, [], |it| it.get(0))?)

@@ -18,6 +18,7 @@ pub(crate) struct Summary {
     /// Of each rover that the last result left out.
     pub departures: BTreeMap<StationId, Departure>,
     pub finds: Option<Finds>,
+    pub records: u64,
 }
 
 /// What the fleet found in one day of one season.
@@ -71,6 +72,7 @@ impl Summary {
             days: days.collect(),
             departures: departures(&timeline.attendances()),
             finds: finds(history, &timeline)?,
+            records: history.record_count()?,
             timeline,
         })
     }

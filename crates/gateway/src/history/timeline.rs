@@ -1,9 +1,11 @@
 //! The history's runs in order, each with its time, its day and its season.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use quiet_mesh_client::{AbortReport, CarriedOrder, Run, RunReport, StationId, Timestamp};
+use quiet_mesh_client::{AbortReport, Run, RunReport, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
@@ -44,7 +46,6 @@ pub struct Decided {
     pub excluded: Vec<StationId>,
     pub has_rows: bool,
     pub(crate) relays_down: Vec<StationId>,
-    pub(crate) inbox: Vec<CarriedOrder>,
     follows: Option<Run>,
     /// Whether every result between it and the last run with members is known.
     pub(crate) is_linked: bool,
@@ -54,14 +55,13 @@ impl Decided {
     fn of(report: &RunReport) -> Option<Self> {
         let (excluded, result) = report.decision()?;
         Some(Decided {
-            moment: moment(report),
+            moment: Moment::of(report),
             day: None,
             season: None,
             census: Census::deserialize(result).ok(),
             excluded: excluded.to_vec(),
             has_rows: false,
             relays_down: Vec::deserialize(&result["relays_down"]).unwrap_or_default(),
-            inbox: Vec::from_iter(report.inbox().filter(|it| it.from != report.station)),
             follows: (result.get("follows")).map_or(report.run.checked_sub(1), |it| it.as_u64()),
             is_linked: false,
         })
@@ -77,11 +77,14 @@ impl Decided {
     }
 }
 
-fn moment(report: &RunReport) -> Moment {
-    Moment {
-        run: report.run,
-        at: report.started_at,
-        is_estimated: false,
+impl Moment {
+    pub(crate) fn of(report: &RunReport) -> Self {
+        let (run, at, is_estimated) = (report.run, report.started_at, false);
+        Moment {
+            run,
+            at,
+            is_estimated,
+        }
     }
 }
 
@@ -122,14 +125,16 @@ pub struct Timeline {
     pub(crate) decided: Vec<Decided>,
     /// The runs with no result here, and why each aborted if the station said.
     pub(crate) undecided: Vec<(Moment, Option<Box<AbortReport>>)>,
+    seasons: Vec<(u32, Run, Run)>,
+    untimed_windows: BTreeMap<Run, Timestamp>,
 }
 
 impl Timeline {
     /// Days are those of a `zone`.
     pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
         let mut timeline = Timeline::default();
-        for run in
-            history.reports(|it| Decided::of(&it).ok_or((moment(&it), it.abort.map(Box::new))))?
+        for run in history
+            .reports(|it| Decided::of(&it).ok_or((Moment::of(&it), it.abort.map(Box::new))))?
         {
             match run {
                 Ok(decided) => timeline.decided.push(decided),
@@ -151,7 +156,15 @@ impl Timeline {
             it.is_linked = is_linked && it.follows <= before;
             (before, is_linked) = (Some(run), it.has_members() || it.is_linked);
         }
-        Ok(timeline)
+        Ok(Timeline {
+            seasons,
+            untimed_windows: history.untimed_windows()?,
+            ..timeline
+        })
+    }
+
+    pub fn season(&self, run: Run) -> Option<u32> {
+        season_of(&self.seasons, run)
     }
 
     /// The results that say who is missing. A season's first leaves out every rover, whoever is on.
@@ -161,15 +174,18 @@ impl Timeline {
         Vec::from_iter((self.decided.iter()).filter(|it| goes_on(it) || it.has_members()))
     }
 
-    pub(crate) fn moment(&self, run: Run) -> Moment {
+    pub fn moment(&self, run: Run) -> Moment {
         let decided = (self.decided.binary_search_by_key(&run, |it| it.moment.run))
             .map(|place| self.decided[place].moment);
         let undecided = (self.undecided.binary_search_by_key(&run, |it| it.0.run))
             .map(|place| self.undecided[place].0);
-        decided.or(undecided).unwrap_or(Moment {
+        let known = decided.or(undecided).ok().filter(|it| it.at.is_some());
+        let at = self.untimed_windows.get(&run).copied();
+        let is_estimated = at.is_some();
+        known.unwrap_or(Moment {
             run,
-            at: None,
-            is_estimated: false,
+            at,
+            is_estimated,
         })
     }
 

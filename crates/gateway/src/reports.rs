@@ -1,0 +1,63 @@
+//! Opens each window's reports with base camp's key, and acknowledges them once the history has them.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use quiet_mesh_client::Error;
+use quiet_mesh_core::reports::{Acknowledgement, CampKey};
+
+use crate::Gateway;
+use crate::history::History;
+use crate::loss::Loss;
+use crate::store::Fatal;
+use crate::view::Part;
+
+const WAIT: Duration = Duration::from_secs(2);
+
+/// Goes on until the station or the history fails. It begins with all that the station keeps, since a window
+/// can be taken twice.
+pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
+    let (mut from, mut wait) = (0, Duration::ZERO);
+    loop {
+        let status = gateway.status()?;
+        // A station that goes back from a wrong clock plays those runs again.
+        from = from.min(status.last_run.map_or(0, |it| it + 2));
+        let heard = match gateway.station.reports(from, wait) {
+            Err(Error::Refused(it)) if it.error == "no-reports" => bail!(Fatal(
+                "this fleet has no reports: leave out --camp-key, or plan a fleet with --reports"
+                    .into()
+            )),
+            heard => heard?,
+        };
+        if heard.camp != key.public() {
+            let why = "--camp-key is not this fleet's: give the camp-key that `provision` wrote for it, or for its last epoch by hand";
+            // A key that goes out of date must not end the census at base camp too.
+            bail!(match gateway.view().has_opened_reports {
+                true => anyhow!(why),
+                false => Fatal(why.into()).into(),
+            });
+        }
+        gateway.view().has_opened_reports = true;
+        for window in heard.windows {
+            // It may have been moved away or put back since the last.
+            let history = History::create(&gateway.history)?;
+            history.claim(&status.fleet)?;
+            let reports = Vec::from_iter(
+                window
+                    .reports
+                    .iter()
+                    .filter_map(|it| key.open(window.run, it)),
+            );
+            let (answers, gaps) = history.add_window(status.station, window.run, &reports)?;
+            gateway
+                .station
+                .acknowledge(&Acknowledgement::new(window.run, answers))?;
+            if !gaps.is_empty() {
+                gateway.note_loss(Loss::Records)?;
+            }
+            from = window.run + 1;
+        }
+        gateway.view().report(Part::Reports, None);
+        wait = WAIT;
+    }
+}

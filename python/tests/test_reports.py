@@ -1,0 +1,165 @@
+"""Reports, records and urgent messages at base camp, on real processes."""
+
+import base64
+import csv
+import json
+import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import HOST, OWN, PORT, Camp, until
+from quiet_mesh import Station
+
+ROVER = "fleet/station-0"
+KEYED = f"--mqtt {HOST}:{PORT} --camp-key fleet/camp-key"
+
+
+@pytest.fixture
+def fenced(site: Camp) -> Camp:
+    """Five rovers with reports, and a broker."""
+    rows = "".join(f"<b>R{it},36.1,-112.10{it}\n" for it in range(5))
+    Path("rovers.csv").write_text(f"name,lat,lon\n{rows}")
+    Path("floor.csv").write_text("lat,lon,width_m\n36.1,-112.0995,60\n36.1,-112.1045,60\n")
+    options = "--range 250 --ground floor.csv --runs 0 --reports 256 --algorithms census,orders"
+    site.run(f"plan rovers.csv {options} --out mesh")
+    site.fleet("")
+    site.broker()
+    return site
+
+
+def rovers(camp: Camp) -> dict[int, Any]:
+    console = json.loads(camp.run(f"rovers {ROVER} --json", code=None) or "{}")
+    return {it["station"]: it for it in console.get("rovers", [])}
+
+
+def test_records_come_whole_in_order_and_once_through_any_loss_at_base_camp(fenced: Camp) -> None:
+    camp, crew, draw = fenced, fenced.subscribe(), random.Random(73)
+    sent: dict[int, list[tuple[str, bytes]]] = {2: [], 3: []}
+
+    def published(rover: int) -> list[tuple[str, bytes]]:
+        records = map(json.loads, crew.texts(f"rover/{rover}/record"))
+        return [(it["key"], base64.b64decode(it["data"])) for it in records]
+
+    def send() -> None:
+        for rover, records in sent.items():
+            for size in 0, draw.randrange(400):
+                records.append((key := f"={len(records)}", data := draw.randbytes(size)))
+                Station(f"fleet/station-{rover}").record(data, key=key, wait=False)
+
+    def is_published(restarts: bool = False) -> bool:
+        camp.play(station=4)
+        if restarts:
+            restart()
+        return all(len(published(rover)) >= len(it) for rover, it in sent.items())
+
+    def restart(wipes: bool = False) -> None:
+        camp.kill("gateway")
+        if wipes:
+            shutil.rmtree(f"{ROVER}/gateway")
+        camp.gateway(KEYED)
+
+    camp.gateway(KEYED)
+    send()
+    until(is_published)
+    camp.run(f"backup {ROVER} backup")
+    send()
+    until(lambda: is_published(restarts=True))
+    # Its rovers send it the records again that the broker has had.
+    restart(wipes=True)
+    camp.run(f"restore {ROVER} backup")
+    send()
+    until(is_published)
+    camp.start("second", f"gateway fleet/station-1 --listen {HOST}:0 {KEYED}")
+    for _ in range(3):
+        send()
+        until(is_published)
+    camp.kill("gateway", "0")
+    send()
+    until(is_published)
+    assert {it: published(it) for it in sent} == sent
+    fates = map(Station("fleet/station-2").record_fate, ["=0", "never"])
+    assert list(fates) == ["delivered", "unknown"]
+    camp.run("backup fleet/station-1 backup")
+    lines = csv.DictReader(camp.run("export backup --by record --rover 3").splitlines())
+    assert [(it["key"][1:], base64.b64decode(it["data"])) for it in lines] == sent[3]
+
+
+def test_no_record_is_acknowledged_that_base_camp_has_not_saved(fenced: Camp) -> None:
+    camp, rover = fenced, Station("fleet/station-2")
+    Path("other-key").write_bytes(bytes(range(32)))
+    assert "not this fleet's" in camp.run(f"gateway {ROVER} --camp-key other-key", code=2)
+    assert "is no camp-key" in camp.run(f"gateway {ROVER} --camp-key rovers.csv", code=2)
+    Path(ROVER, "gateway/history.sqlite").write_bytes(b"damage" * 999)
+    url = camp.gateway(KEYED)
+    rover.record(b"basalt", key="k", wait=False)
+    until(lambda: camp.play() and "records wait on their rovers" in camp.get(url))
+    camp.play(4)
+    assert rover.record_fate("k") == "waiting"
+    Path(ROVER, "gateway/history.sqlite").unlink()
+    with ThreadPoolExecutor() as threads:
+        fate = threads.submit(Station(rover.folder, timeout=150).record, b"basalt", key="k")
+        until(lambda: camp.play() and fate.done())
+    assert fate.result()["fate"] == "delivered"
+    assert "YmFzYWx0" in camp.run(f"export {ROVER} --by record")
+
+
+def test_a_fleet_with_no_reports_refuses_a_camp_key(camp: Camp) -> None:
+    Path("key").write_bytes(bytes(32))
+    assert "has no reports" in camp.run(f"gateway {ROVER} --camp-key key", code=2)
+
+
+def test_a_missing_rover_has_its_last_position_and_battery_everywhere(fenced: Camp) -> None:
+    camp, crew = fenced, fenced.subscribe()
+    url = camp.gateway(f"{KEYED} --scenario mesh")
+
+    def told(part: str, name: str) -> list[Any]:
+        return [(rovers(camp).get(it, {}).get(part) or {}).get(name) for it in (2, 3)]
+
+    def report(lat: float, battery: int) -> None:
+        for rover in 2, 3:
+            Station(f"fleet/station-{rover}").report(lat=lat, lon=-112.102, battery=battery * rover)
+        until(lambda: camp.play() and told("position", "lat") == [lat, lat])
+
+    report(36.1001, 30)
+    report(36.11, 7)
+    camp.kill("2", "3")
+    camp.play(2)
+    until(lambda: told("absence", "cause") == ["battery", "strayed"])
+    for shown in camp.get(url), camp.run(f"rovers {ROVER}"):
+        assert "Battery 14%. It was at 36.11000, -112.10200, " in shown
+    until(lambda: '"lat":36.11,' in "".join(crew.texts("rover/2/report")))
+    metrics = camp.get(f"{url}metrics")
+    assert 'rover_battery_ratio{station="2"} 0.14' in metrics
+    assert "latitude" not in metrics and '"reported"' not in "".join(crew.texts(f"{OWN}/console"))
+    for by, kind, layer, places in [
+        ("report", "csv", "-oo X_POSSIBLE_NAMES=lon -oo Y_POSSIBLE_NAMES=lat", [36.1001, 36.11]),
+        ("report", "gpx", "track_points", [36.1001, 36.11]),
+        ("report,season", "geojson", "", [36.11]),
+        ("rover", "gpx", "waypoints", [36.11]),
+    ]:
+        camp.run(f"export {ROVER} --by {by} --rover 2 --out out.{kind}")
+        read = camp.run(f"-f GeoJSON /vsistdout/ out.{kind} {layer}", "ogr2ogr")
+        points = filter(None, (it["geometry"] for it in json.loads(read)["features"]))
+        assert list(dict.fromkeys(it["coordinates"][1] for it in points))[-2:] == places
+    assert camp.run(f"export {ROVER} --by report --until 2020-01-01").count("\n") == 0
+
+
+def test_an_urgent_message_is_an_alarm_until_it_is_cleared(camp: Camp) -> None:
+    camp.broker()
+    crew, url = camp.subscribe(), camp.gateway()
+    with ThreadPoolExecutor() as threads:
+        rover = Station("fleet/station-3", timeout=150)
+        sending = threads.submit(rover.order, "MAYDAY", key="k", to=1, urgent=True)
+        until(lambda: camp.play() and sending.done())
+    until(lambda: "rover 3 has sent an urgent" in "".join(crew.texts(f"{OWN}/alarms")))
+    [message] = json.loads(until(lambda: crew.texts(f"{OWN}/urgent"))[-1])
+    assert (message["from"], message["text"]) == (3, "MAYDAY")
+    for count in 1, 0:
+        camp.kill("gateway")
+        url = camp.gateway()
+        assert f"_urgent_messages {count}" in camp.get(f"{url}metrics")
+        crew.send("order", json.dumps({"clear": message["id"]}))
+        until(lambda: crew.texts(f"{OWN}/urgent")[-1] == "[]")

@@ -1,0 +1,165 @@
+//! The lines of `export --by report` and `--by record`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use quiet_mesh_client::{Run, StationId};
+use quiet_mesh_core::Origin;
+use quiet_mesh_gateway::console::Position;
+use quiet_mesh_gateway::history::{History, Latest, Period, Timeline};
+
+use super::formats::{Cell, Format, Table, label, maybe, place, time, whole};
+
+const HEAD: &str = "season day run time station name";
+pub(super) const REPORT: [&str; 2] = [HEAD, "battery alarms records_waiting"];
+pub(super) const RECORD: [&str; 2] = [HEAD, "key id bytes data"];
+
+/// What an export is of.
+pub(super) struct Choice<'a> {
+    pub history: &'a History,
+    pub timeline: Timeline,
+    pub zone: &'a TimeZone,
+    pub origin: Option<Origin>,
+    pub period: Period,
+    pub days: [Option<Date>; 2],
+    pub season: Option<u32>,
+    /// The rovers, with their names.
+    pub rovers: BTreeMap<StationId, Option<&'a str>>,
+}
+
+/// A run that has reports.
+struct Window {
+    run: Run,
+    season: Option<u32>,
+    day: Option<Date>,
+    /// Its day and its time.
+    texts: [Option<String>; 2],
+}
+
+impl Choice<'_> {
+    /// Where a rover last said that it was, and when.
+    pub fn position(&self, latest: Option<&Latest>) -> (Option<Position>, Option<String>) {
+        let position = latest.and_then(|it| Position::reported(it, &self.timeline, self.origin));
+        let at = position.as_ref().and_then(|it| time(it.at, self.zone));
+        (position, at)
+    }
+
+    fn windows(&self) -> Result<Vec<Window>> {
+        let window = |run| {
+            let at = self.timeline.moment(run).at;
+            let day = at.map(|it| self.zone.to_datetime(it).date());
+            let texts = [day.map(|it| it.to_string()), time(at, self.zone)];
+            Window {
+                run,
+                season: self.timeline.season(run),
+                day,
+                texts,
+            }
+        };
+        let [since, until] = self.days;
+        let is_chosen = |it: &Window| {
+            it.day >= since
+                && (until.is_none() || it.day <= until)
+                && (self.season.is_none() || it.season == self.season)
+        };
+        Ok(self
+            .history
+            .windows()?
+            .into_iter()
+            .map(window)
+            .filter(is_chosen)
+            .collect())
+    }
+
+    /// Each rover's last report of each period. In GPX they make a track for each rover.
+    pub fn reports(&self, table: &mut Table) -> Result<()> {
+        let key = |it: &Window| {
+            let run = (self.period == Period::Run).then_some(it.run);
+            (
+                it.season,
+                it.day.filter(|_| self.period == Period::Day),
+                run,
+            )
+        };
+        let mut tracks = BTreeMap::<_, Vec<_>>::new();
+        for windows in self.windows()?.chunk_by(|a, b| key(a) == key(b)) {
+            let reports =
+                (self.history).reports_in(windows[0].run..=windows[windows.len() - 1].run)?;
+            for (id, name, it) in
+                (self.rovers.iter()).filter_map(|(&id, &name)| Some((id, name, reports.get(id)?)))
+            {
+                if table.format == Format::Gpx {
+                    let position = Position::reported(it, &self.timeline, self.origin);
+                    tracks
+                        .entry(id)
+                        .or_default()
+                        .push(position.and_then(|it| Some((it.lat?, it.lon?, it.at))));
+                    continue;
+                }
+                let window = &windows[windows.partition_point(|window| window.run < it.run)];
+                let ((position, at), alarms) = (
+                    self.position(Some(it)),
+                    Vec::from_iter(it.alarms.names()).join(" "),
+                );
+                let said = [
+                    maybe(it.battery.map(|it| it.1)),
+                    Cell::Word(Some(&alarms)),
+                    whole(it.waiting),
+                ];
+                let line = [
+                    &window.head(id, name)[..],
+                    &said,
+                    &place(position.as_ref(), at.as_deref()),
+                ];
+                table.add("", position.as_ref(), &line.concat())?;
+            }
+        }
+        (tracks.iter()).try_for_each(|(&id, it)| table.add_track(&label(id, self.rovers[&id]), it))
+    }
+
+    /// A record has the position of the report that brought its end.
+    pub fn records(&self, table: &mut Table) -> Result<()> {
+        for window in self.windows()? {
+            let reports = self.history.reports_in(window.run..=window.run)?;
+            self.history.records_in(window.run, |it| {
+                let Some(&name) = self.rovers.get(&it.station) else {
+                    return Ok(());
+                };
+                let ((position, at), data) = (
+                    self.position(reports.get(it.station)),
+                    BASE64_STANDARD.encode(&it.data),
+                );
+                let said = [
+                    Cell::Text(Some(&it.key)),
+                    Cell::Word(Some(&it.mark.id)),
+                    whole(it.data.len()),
+                    Cell::Text(Some(&data)),
+                ];
+                let line = [
+                    &window.head(it.station, name)[..],
+                    &said,
+                    &place(position.as_ref(), at.as_deref()),
+                ];
+                table.add(&it.key, position.as_ref(), &line.concat())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Window {
+    fn head<'a>(&'a self, id: StationId, name: Option<&'a str>) -> [Cell<'a>; 6] {
+        let [day, time] = self.texts.each_ref().map(|it| Cell::Word(it.as_deref()));
+        [
+            maybe(self.season),
+            day,
+            whole(self.run),
+            time,
+            whole(id),
+            Cell::Text(name),
+        ]
+    }
+}
