@@ -148,6 +148,8 @@ pub struct Reporter {
     /// So many of the records, the first.
     delivered: usize,
     batch: Range<usize>,
+    /// Until a window has had a symbol of it, it is made afresh with each offer.
+    is_begun: bool,
     encoder: Option<(Batch, usize, SourceBlockEncoder)>,
     /// The records by which it next goes back.
     step: usize,
@@ -177,6 +179,7 @@ impl Reporter {
             points: [saved.first().map_or(ORIGIN, |it| it.after)].into(),
             delivered: 0,
             batch: 0..0,
+            is_begun: false,
             encoder: None,
             step: 1,
             sent: VecDeque::new(),
@@ -191,6 +194,7 @@ impl Reporter {
         it.delivered = delivered.unwrap_or(0);
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);
+        it.is_begun = !it.batch.is_empty();
         it
     }
 
@@ -252,7 +256,7 @@ impl Reporter {
     /// Its next, in a `fleet` whose base camp has the public key `camp`. None if that is no key.
     pub fn offer(&mut self, fleet: &Fleet, camp: &[u8; 32], condition: Condition) -> Option<Offer> {
         let symbol_len = fleet.class().reports;
-        if self.batch.is_empty() {
+        if !self.is_begun {
             self.begin_batch(
                 self.batch.start,
                 BATCH_SYMBOLS * answers::pages(fleet) * symbol_len,
@@ -342,6 +346,7 @@ impl Reporter {
         self.gateways.values_mut().for_each(|it| it.1 += 1);
         self.gateways.retain(|_, it| it.1 <= patience);
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
+        self.is_begun |= own == [offer.batch.after, offer.batch.upto] && offer.batch.len > 0;
         let mut is_behind = false;
         for (row, &(run, secret, batch)) in
             (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
@@ -360,13 +365,13 @@ impl Reporter {
         if saved > 0 {
             self.delivered = self.delivered.max(self.batch.end);
         }
-        // An empty batch is made afresh with the next offer.
         if is_behind {
             let start = self.batch.start.saturating_sub(self.step);
             (self.batch, self.step) = (start..start, 2 * self.step.min(KEPT_RECORDS));
         } else if saved > 0 && saved == self.gateways.len() {
             (self.batch, self.step) = (self.batch.end..self.batch.end, 1);
         }
+        self.is_begun &= !self.batch.is_empty();
         self.forget()
     }
 

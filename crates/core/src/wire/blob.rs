@@ -168,19 +168,30 @@ impl Blob {
 
     /// None unless the pieces are those that were packed under `label`.
     pub fn unpack<T: DeserializeOwned>(&self, label: &impl Serialize) -> Option<T> {
-        let mut rows: Vec<_> = self
-            .is_whole()
-            .then(|| self.rows.values().cloned().collect())?;
-        for generation in rows.chunks_mut(GENERATION) {
-            for index in (1..generation.len()).rev() {
-                let (earlier, solved) = generation.split_at_mut(index);
-                let holders = earlier.iter_mut().filter(|it| it.pieces >> index & 1 == 1);
-                holders.for_each(|row: &mut Combination| row.add(&solved[0]));
-            }
-        }
-        let bytes = Vec::from_iter(rows.into_iter().map(|row| row.bytes)).concat();
+        let bytes = self.is_whole().then(|| self.solved())?;
         let (sum, rest) = bytes.split_first_chunk()?;
         (*sum == hash(label, rest)).then(|| postcard::from_bytes(rest).ok())?
+    }
+
+    /// The bytes of its value, unchecked, with zeros for each generation that is not whole.
+    pub fn value_so_far(&self) -> Vec<u8> {
+        self.solved().get(HASH_LEN..).unwrap_or_default().to_vec()
+    }
+
+    fn solved(&self) -> Vec<u8> {
+        let piece_len = self.rows.values().next().map_or(1, |it| it.bytes.len());
+        let mut bytes = vec![0; self.count * piece_len];
+        for (generation, bytes) in bytes.chunks_mut(GENERATION * piece_len).enumerate() {
+            let mut rows = Vec::from_iter(self.generation(generation).map(|it| it.1.clone()));
+            rows.truncate(rows.len() * usize::from(rows.len() * piece_len == bytes.len()));
+            while let Some(solved) = rows.pop() {
+                let index = rows.len();
+                let holders = rows.iter_mut().filter(|it| it.pieces >> index & 1 == 1);
+                holders.for_each(|row| row.add(&solved));
+                bytes[index * piece_len..][..piece_len].copy_from_slice(&solved.bytes);
+            }
+        }
+        bytes
     }
 
     /// The pieces of the whole blob, or 0 until one has arrived.
@@ -245,9 +256,10 @@ impl Blob {
         Some(share)
     }
 
-    /// What it lacks of the first generation that is not whole.
-    pub fn gap(&self, draw: u64) -> Option<Gap> {
-        let generation = self.progress() / GENERATION;
+    /// What it lacks of the first generation that is not whole, from `first` on.
+    pub fn gap(&self, first: usize, draw: u64) -> Option<Gap> {
+        let mut generations = first.max(self.leading / GENERATION)..;
+        let generation = generations.find(|&it| self.generation(it).count() < GENERATION)?;
         let width = (self.count.checked_sub(generation * GENERATION)?).min(GENERATION);
         let firsts = self
             .generation(generation)
@@ -384,11 +396,11 @@ mod tests {
         let mut blob = Blob::default();
         blob.add(whole.row(0).unwrap());
         for draw in (1..whole.count as u64).map(|it| mix(2, it)) {
-            let gap = blob.gap(draw).unwrap();
+            let gap = blob.gap(0, draw).unwrap();
             assert!(whole.fills(gap) && !blob.fills(gap));
             assert!(blob.add(whole.share_for(gap.generation, &[gap], draw).unwrap()));
         }
-        assert!(blob.is_whole() && blob.gap(0).is_none());
+        assert!(blob.is_whole() && blob.gap(0, 0).is_none());
     }
 
     #[test]

@@ -7,7 +7,7 @@ use quiet_mesh_core::reports::{
     Acknowledgement, Assembler, CampKey, Condition, Position, Progress, Queued, Record, RecordFate,
     RecordRefusal, Reporter,
 };
-use quiet_mesh_core::{Census, Event, PhaseKind, Run, Slot, StationId};
+use quiet_mesh_core::{Census, Event, PhaseKind, Plan, Run, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
@@ -156,7 +156,7 @@ impl Gateway {
 
 #[test]
 fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
-    for bytes in [16, 128, 1_024] {
+    for bytes in [16, 128, 3_800] {
         let mut crew = Crew::new(&canyon(30, 3_000.0, 1), bytes, &[29]);
         (0..30).for_each(|id| crew.submit(id, "k", vec![id as u8; 5]).unwrap());
         crew.play(&mut ());
@@ -338,80 +338,63 @@ fn reports_need_a_path_and_no_quorum() {
     assert!(crew.sim[west[0]].decision(0).is_none());
 }
 
-/// What the posts hear, and what the relays do.
-#[derive(Default, PartialEq)]
+/// What the posts hear, what the relays do, and what those hear of the rovers.
+#[derive(Default)]
 struct Tap {
-    heard: Vec<(Run, Slot, u16, usize)>,
-    plans: Vec<quiet_mesh_core::Plan>,
-    ones: [usize; 2],
-    /// The control. These have no data, and so leave their frames out of the window.
-    idle: Vec<StationId>,
-    rovers_frames: Vec<(Run, Slot, StationId, usize)>,
+    posts: Vec<(Run, Slot, u16, usize)>,
+    plans: Vec<Plan>,
+    cells: Vec<(Run, Slot, StationId, usize)>,
+    /// The bits that were set, and all.
+    bits: [usize; 2],
+    /// The controls: rovers with no data, and relays beyond base camp, which save their frames in the window.
+    thrifty: Vec<StationId>,
+    window: Slot,
 }
 
 impl Probe for Tap {
     fn plans(&mut self, block: Block<'_>) {
-        self.plans.extend_from_slice(&block.plans[40..]);
-        if block.layout.kind == PhaseKind::Contest && block.layout.frame_len > 100 {
-            (self.idle.iter()).for_each(|&id| block.plans[usize::from(id)].clear());
+        for &id in self
+            .thrifty
+            .iter()
+            .filter(|_| block.first_slot >= self.window)
+        {
+            let kind = [PhaseKind::Contest, PhaseKind::Spread][usize::from(id >= 40)];
+            (block.layout.kind == kind).then(|| block.plans[usize::from(id)].clear());
         }
+        self.plans.extend_from_slice(&block.plans[40..]);
     }
 
     fn frame(&mut self, run: Run, it: Reception<'_>, frame: &mut [u8]) {
-        (self.heard).extend(
-            it.posts
-                .iter()
-                .map(|&post| (run, it.slot, post, frame.len())),
-        );
-        (self.rovers_frames).extend((it.speaker < 40).then_some((
-            run,
-            it.slot,
-            it.speaker,
-            frame.len(),
-        )));
-        self.ones[0] += frame
-            .iter()
-            .map(|it| it.count_ones() as usize)
-            .sum::<usize>();
-        self.ones[1] += 8 * frame.len();
+        let (slot, len) = (it.slot, frame.len());
+        (self.posts).extend(it.posts.iter().map(|&post| (run, slot, post, len)));
+        (self.cells).extend((it.speaker < 40).then_some((run, slot, it.speaker, len)));
+        self.bits[0] += frame.iter().map(|it| it.count_ones()).sum::<u32>() as usize;
+        self.bits[1] += 8 * len;
     }
 }
 
 #[test]
 fn twins_sound_alike_whoever_is_on_or_has_data_and_wherever_base_camp_is() {
     let mut scenario = canyon(40, 3_000.0, 1);
-    scenario.posts = Vec::from_iter((0..).zip(&scenario.stations).map(|(id, it)| Post {
-        id,
-        place: it.place,
-    }));
-    let play = |step: usize, busy: usize, camps: &[StationId], is_control: bool| {
+    scenario.posts = Post::numbered(scenario.stations.iter().map(|it| it.place));
+    let play = |step: StationId, busy: StationId, camps: &[StationId], thrifty: &[StationId]| {
         let (mut crew, mut tap) = (Crew::new(&scenario, 128, camps), Tap::default());
         impair(&mut crew.sim, &scenario, |_, _| 0.1);
-        (0..40)
-            .filter(|id| usize::from(*id) % step > 0)
-            .for_each(|id| crew.sim.crash(id));
-        for id in 0..40 {
-            match usize::from(id) < busy {
-                true => crew
-                    .submit(id, "k", noise(1, 60 * usize::from(id)))
-                    .unwrap(),
-                false => tap.idle.extend(is_control.then_some(id)),
-            }
-        }
+        tap.thrifty = thrifty.to_vec();
+        tap.window = crew.sim.fleet().timing().window().unwrap().start;
+        ((0..40).filter(|id| id % step > 0)).for_each(|id| crew.sim.crash(id));
+        (0..busy).for_each(|id| crew.submit(id, "k", noise(1, 60 * id as usize)).unwrap());
         (0..4).for_each(|_| crew.play(&mut tap));
-        assert!((tap.ones[0] as f64 / tap.ones[1] as f64 - 0.5).abs() < 1e-3);
+        assert!((tap.bits[0] as f64 / tap.bits[1] as f64 - 0.5).abs() < 1e-3);
         assert!(busy == 0 || crew.fate(0, "k") == RecordFate::Delivered);
         tap
     };
-    let idle = play(1, 0, &[], false);
+    let idle = play(1, 0, &[], &[]);
     for (step, busy, camps) in [(1, 40, &[0][..]), (1, 3, &[39, 20]), (13, 40, &[13])] {
-        let twin = play(step, busy, camps, false);
-        assert!(
-            twin.heard == idle.heard && twin.plans == idle.plans,
-            "{step} {busy}"
-        );
-        // Nor does a stolen relay hear a difference in its cell.
-        assert!(step > 1 || twin.rovers_frames == idle.rovers_frames);
+        let twin = play(step, busy, camps, &[]);
+        assert!(twin.posts == idle.posts && twin.plans == idle.plans);
+        assert!(step > 1 || twin.cells == idle.cells, "a stolen relay");
     }
-    assert!(play(1, 3, &[0], true).rovers_frames != idle.rovers_frames);
+    assert!(play(1, 3, &[0], &[3, 4]).cells != idle.cells);
+    assert!(play(1, 3, &[0], &relays(&scenario)[25..]).posts != idle.posts);
 }

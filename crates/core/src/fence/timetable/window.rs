@@ -39,7 +39,7 @@ impl Load {
     }
 
     /// The bytes of the rows that a window's text holds.
-    pub(super) fn window_len(&self) -> usize {
+    pub(crate) fn window_len(&self) -> usize {
         self.rovers * self.longest_row * usize::from(self.is_window)
     }
 }

@@ -3,7 +3,7 @@
 use super::blob_buffer::BlobBuffer;
 use super::relay::Relay;
 use super::rover::Rover;
-use super::spread::Text;
+use super::spread::{Spread, Text};
 use crate::Discard;
 use crate::fence::Index;
 
@@ -78,6 +78,10 @@ impl Player {
 
     pub fn text(&self) -> Option<&Text> {
         either!(self, it => it.text())
+    }
+
+    pub fn spread(&self) -> &Spread {
+        either!(self, it => &it.spread)
     }
 
     pub fn is_decided(&self) -> bool {

@@ -219,7 +219,7 @@ impl Round {
                     }
                     relay.begin(&block, relay_state);
                 } else {
-                    relay.begin(&block, &Sorter(self.timetable.load().longest_row));
+                    relay.begin(&block, &Sorter(self.timetable.load()));
                 }
                 self.plan = (!block.stage.opens_cells())
                     .then(|| Plan::of_relay(&relay.plan(&self.voices), &self.fleet));

@@ -49,7 +49,7 @@ pub struct Rover {
     /// Another start under its number: one that an earlier run has admitted near it, and one that this has.
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
-    spread: spread::Spread,
+    pub(super) spread: spread::Spread,
     is_decided: bool,
 }
 

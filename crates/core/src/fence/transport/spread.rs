@@ -115,6 +115,13 @@ impl Spread {
         }
     }
 
+    /// A proposal that is known to have `len` bytes, with zeros for those that have not arrived.
+    pub fn proposal_so_far(&self, len: usize) -> Option<Vec<u8>> {
+        let head = postcard::to_allocvec(&(0_u8, len)).ok()?.len();
+        let parts = || Some(self.blob.value_so_far().get(head..head + len)?.to_vec());
+        self.proposal().map(<[u8]>::to_vec).or_else(parts)
+    }
+
     pub fn proposal(&self) -> Option<&[u8]> {
         match &self.text {
             Some(Text::Proposal(bytes)) => Some(bytes),
@@ -140,18 +147,23 @@ impl Spread {
 
     /// A sum that has not passed yet, or else one from the first generation in which it can help a neighbour.
     fn due(&self, offset: usize, draw: u64) -> Option<Share> {
-        let mut gaps = (0..4).filter_map(|it| self.passed.gap(mix(draw, it)));
+        let (own, neighbours) = (self.blob.progress(), self.neighbours.values());
+        let fresh = neighbours.filter(|it| it.offset + FRESH_SLOTS >= offset);
+        let fresh = fresh.map(|it| it.progress);
+        // At a fence's end nobody passes sums on, so its rovers would get only the first generations.
+        let first = match fresh
+            .clone()
+            .min()
+            .filter(|_| self.blob.pieces() > GENERATION)
+        {
+            Some(slowest) if slowest.min(own) == self.blob.pieces() => slowest.div_ceil(GENERATION),
+            slowest => slowest.unwrap_or(0).min(own) / GENERATION,
+        };
+        let mut gaps = (0..4).filter_map(|it| self.passed.gap(first, mix(draw, it)));
         if let Some(gap) = gaps.find(|&it| self.blob.fills(it)) {
             return self.blob.share_for(gap.generation, &[gap], draw);
         }
-        let own = self.blob.progress();
-        let fresh = self
-            .neighbours
-            .values()
-            .filter(|it| it.offset + FRESH_SLOTS >= offset);
-        let behind = fresh
-            .map(|it| it.progress)
-            .filter(|&it| self.blob.is_ahead_of(it));
+        let behind = fresh.filter(|&it| self.blob.is_ahead_of(it));
         let generation = match behind.min() {
             Some(slowest) => slowest / GENERATION,
             // Rovers cannot say what they lack.

@@ -8,7 +8,6 @@ use alloc::sync::Arc;
 
 use super::player::Player;
 use super::round::Round;
-use super::spread::Text;
 use crate::fence::timetable::{Stage, Timetable};
 use crate::reports::{Heard, Offer};
 use crate::{Slot, TAG_LEN};
@@ -73,10 +72,12 @@ impl Window {
     /// What a rover that made an offer has heard.
     pub fn end(mut self, epoch: u32) -> Option<Heard> {
         let (offer, cipher) = (self.offer.take()?, self.round.voices.rovers_cipher()?);
-        let text = match self.round.player.text() {
-            Some(Text::Proposal(text)) => &text[..],
-            Some(Text::Report(_)) | None => &[],
-        };
+        // A rover seldom hears all of a long text, and each row has its own tag.
+        let (spread, len) = (
+            self.round.player.spread(),
+            self.timetable.load().window_len(),
+        );
+        let text = spread.proposal_so_far(len).unwrap_or_default();
         let open = |row: &[u8]| cipher.open(0, &mut row.to_vec()).map(<[u8]>::to_vec);
         let rows = text.chunks_exact(self.row_len()).filter_map(open);
         Some(Heard::new((epoch, self.round.report.run), offer, rows))

@@ -162,6 +162,7 @@ impl Handlers {
     pub(super) async fn record(&self, key: String, data: Vec<u8>, wait: Duration) -> Answer {
         let saved = timeout(SAVE_PATIENCE, self.save_record(key.clone(), data)).await;
         let is_repeat = saved.map_err(|_| not_saved("it is slow"))??;
+        self.offer_report();
         self.record_fate(key, is_repeat, wait).await
     }
 
@@ -224,6 +225,7 @@ impl Handlers {
         reports
             .battery
             .update(|last| battery.map(|it| (it, now)).or(last));
+        self.offer_report();
         Ok(Response::json(&json!({})))
     }
 

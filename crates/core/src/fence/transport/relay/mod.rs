@@ -78,7 +78,7 @@ pub struct Relay {
     cell: Cell,
     gathering: Gathering,
     acceptor: Option<Acceptor>,
-    spread: spread::Spread,
+    pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
     entry: Option<u64>,
     entries: Tally,
