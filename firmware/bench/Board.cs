@@ -11,7 +11,8 @@
 //   hum GAP                  Stray edges reach the pulse's pin so far apart, or none if that is 0.
 //   reader gone|back         The host stops or starts taking bytes.
 //   halt                     The processor is stuck until a restart.
-//   wear                     Tell each page's erasures, whether the debug port is locked, and the µs that the fast crystal and the line were off.
+//   wear                     Tell each page's erasures, whether the debug port is locked, the µs that the fast crystal and
+//                            the line were off, and those that the receiver was on.
 using System;
 using System.Collections.Generic;
 using System.IO;
@@ -110,7 +111,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         const uint Writing = 1, Erasing = 2;
         const uint TimerBase = 0x4001A000, PinEvent = 0x40006100;
         const long ByteSent = 0x11C, Start = 0, Stop = 4, TimerClear = 0xC, TimerLap = 1L << 32;
-        const long RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
+        const long StartListening = 4, StopRadio = 0x10, RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
 
         readonly IMachine machine;
         readonly Flash flash;
@@ -129,7 +130,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly StringBuilder said = new StringBuilder();
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
-        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = Never, crystalOff, lineOff;
+        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = Never, crystalOff, lineOff, listensSince = Never, listened;
         bool isDead, isStuck, isReaderGone, isCrystalOff, isLineOff, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
@@ -143,10 +144,9 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             flash.Program = Program;
             radio.FrameSent += (_, packet) =>
             {
-                var us = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds;
                 var kind = radio.ReadDoubleWord(TxAddress) == 0 ? "sent" : "covered";
                 if (isCrystalOff) Say("fault the radio needs the fast crystal");
-                if (!isDead) Say($"{kind} {us} {Convert.ToHexString(packet)}");
+                if (!isDead) Say($"{kind} {Exactly} {Convert.ToHexString(packet)}");
             };
             uart.CharReceived += it =>
             {
@@ -157,6 +157,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             };
         }
 
+        long Exactly => SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds;
         public static void Say(string line) => Console.WriteLine(line);
         public long Size => 0x1000;
         public void Reset() => mode = 0;
@@ -257,7 +258,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(timer, (value, at) =>
             {
                 if (cpu.OnPossessedThread) cpu.SyncTime();
-                if (at == Start) wrapsAt = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds + TimerLap;
+                if (at == Start) wrapsAt = Exactly + TimerLap;
                 if (at == Stop) wrapsAt = Never;
                 return value;
             }, new Core.Range(0, 0x44));
@@ -268,6 +269,12 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             });
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(clock, (value, at) => { isCrystalOff = at == Stop; return value; }, new Core.Range(0, 8));
             machine.SystemBus.SetHookBeforePeripheralWrite<uint>(uart, (value, at) => { isLineOff = at == Stop; return value; }, new Core.Range(0, 8));
+            machine.SystemBus.SetHookBeforePeripheralWrite<uint>(radio, (value, at) =>
+            {
+                if (at == StopRadio) listened += Math.Max(0, Exactly - listensSince);
+                if (at == StopRadio || at == StartListening) listensSince = at == StopRadio ? Never : Exactly;
+                return value;
+            }, new Core.Range(0, 0x14));
             var input = new StreamReader("/dev/fd/3");
             for (string line; (line = input.ReadLine()) != null; Say("done"))
             {
@@ -307,7 +314,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                         Restart();
                         break;
                     case "wear":
-                        Say($"said {{\"erasures\":[{string.Join(",", erasures)}],\"port\":{uicr.Word & 0xFF},\"off\":[{crystalOff},{lineOff}]}}");
+                        Say($"said {{\"erasures\":[{string.Join(",", erasures)}],\"port\":{uicr.Word & 0xFF},\"off\":[{crystalOff},{lineOff}],\"listened\":{listened}}}");
                         break;
                     default: Say($"fault no such command: {line}"); break;
                 }

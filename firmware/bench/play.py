@@ -347,6 +347,7 @@ def report(usage: Any, wear: Any, runs: int) -> None:
         spare = size // 5 if name == "heap" else 0
         require(used + spare < size, f"the {name} is too small")
     print(f"erasures: {sum(erasures) / runs:.1f} pages a run, of {len(erasures)}")
+    print(f"listening: {wear['listened'] / runs / 1e6:.2f} s a run")
     print("late since the last start: {} plans and {} frames".format(*usage["time"]["late"]))
     print(f"{'call':6}{'phase':18}{'count':>6}{'mean µs':>10}{'worst µs':>10}")
     for (name, phase), (count, total, worst) in usage["time"]["calls"]:
