@@ -40,6 +40,9 @@ pub(crate) const CONFIRMED: Key = (PROOF.0, 1);
 /// That of an epoch which the rover was flashed with, until it has heard that to be in force.
 pub(crate) const AWAITED: Key = (PROOF.0, 2);
 
+/// The kind of what follows a value of `MAX_VALUE_SIZE`. Only a snapshot is that long, so it goes by that one's kind.
+const REST: u8 = 133;
+
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.
 #[derive(Default, Serialize, Deserialize)]
@@ -101,6 +104,11 @@ impl<F: Nor> FlashStore<F> {
             match block_on(transaction.read(&bytes_of(key), &mut value)) {
                 Ok(len) => {
                     value.truncate(len);
+                    if len == MAX_VALUE_SIZE && key.0 != REST {
+                        let rest = self.read((REST, key.0.into()))?.unwrap_or_default();
+                        value.reserve_exact(rest.len());
+                        value.extend(rest);
+                    }
                     return Ok(Some(value));
                 }
                 Err(ReadError::KeyNotFound) => return Ok(None),
@@ -130,7 +138,14 @@ impl<F: Nor> FlashStore<F> {
     }
 
     /// An empty value erases its key.
-    pub(crate) fn commit(&self, changes: BTreeMap<Key, &[u8]>) -> Result<(), StoreError> {
+    pub(crate) fn commit(&self, mut changes: BTreeMap<Key, &[u8]>) -> Result<(), StoreError> {
+        let long = changes.iter_mut().filter_map(|(key, value)| {
+            let rest;
+            (*value, rest) = value.split_at_checked(MAX_VALUE_SIZE)?;
+            Some(((REST, key.0.into()), rest))
+        });
+        let rests = Vec::from_iter(long);
+        changes.extend(rests);
         let mut transaction = block_on(self.0.write_transaction());
         for (key, value) in changes {
             match value {

@@ -106,6 +106,18 @@ fn bad_cuts(open: impl Fn(Tearing<'_>) -> Box<dyn Store + '_>) -> u32 {
 }
 
 #[test]
+fn a_snapshot_of_any_length_is_read_back_whole() {
+    let (image, rng) = blank();
+    let mut store = FlashStore::new(&image, 1);
+    store.format().unwrap();
+    for len in [45_000, 32_768, 32_767, 32_769, 100] {
+        let bytes = Vec::from_iter((0..len).map(|_| rng.borrow_mut().random::<u8>()));
+        store.put(&vec![(Record::Snapshot, bytes.clone())]).unwrap();
+        assert!(store.get(Record::Snapshot).unwrap() == Some(bytes), "{len}");
+    }
+}
+
+#[test]
 fn a_save_is_whole_or_absent() {
     assert_eq!(bad_cuts(|it| Box::new(FlashStore::new(it, 0))), 0);
     assert!(bad_cuts(|it| Box::new(FlashStore::new(Forward(it), 0))) > 0);

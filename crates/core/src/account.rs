@@ -20,7 +20,7 @@ use crate::storage::log::keeper::{Keeper, Step};
 use crate::storage::log::{Log, refuse};
 use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
-use crate::storage::snapshot_record::{self, Kept};
+use crate::storage::snapshot_record::{self, Kept, Unwritten};
 use crate::storage::store::load;
 use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
@@ -461,9 +461,8 @@ impl Account {
     fn keep(&mut self, kept: Kept) {
         let newest = &mut self.saver.lineage.newest_snapshot;
         *newest = kept.snapshot().run().max(*newest);
-        for record in snapshot_record::records(&self.fleet, &kept) {
-            self.saver.save_record(record);
-        }
+        self.saver
+            .save_snapshot(Unwritten(self.fleet.clone(), kept));
     }
 
     /// Takes what a decided run says of this rover. The rows stand even if the algorithm fails, so a

@@ -1,6 +1,7 @@
 //! Orders a station's writes: one at a time, each with all that is waiting.
 
 use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
@@ -11,6 +12,7 @@ use crate::snapshot::decision::PackedDecision;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
+use crate::storage::snapshot_record::{self, Unwritten};
 use crate::storage::store::{Edit, encode};
 use crate::{
     Decision, KEPT_RUNS, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write,
@@ -60,6 +62,7 @@ pub(crate) struct Cargo {
     /// The runs whose decisions it reads back.
     recalls: Vec<Run>,
     pub records: BTreeMap<Record, Vec<u8>>,
+    snapshot: Option<Arc<Unwritten>>,
 }
 
 /// A write that has yet to be worked out. That reads the store, so a driver may do it away from its node.
@@ -137,12 +140,18 @@ impl Save {
                 after.keeper.take_step(step, &mut edit, &mut after.ended)?;
             }
             after.answers = (after.keeper).take_inputs(cargo.requests, self.runs, &mut edit)?;
-            after.head.has_snapshot |= cargo.records.contains_key(&Record::Snapshot);
+            after.head.has_snapshot |= cargo.snapshot.is_some();
             after.head.version = self.lineage.version();
             let outcomes = after.ended.outcomes.iter();
             let mut write =
                 Write::from_iter(outcomes.map(|it| encode(Record::Outcome(it.run), it)));
             write.extend((cargo.learned.iter()).map(|(run, it)| encode(Record::Learned(*run), it)));
+            write.extend(
+                cargo
+                    .snapshot
+                    .iter()
+                    .flat_map(|it| snapshot_record::records(it)),
+            );
             write.extend(cargo.records.into_iter().chain(edit.changes));
             write.push(encode(Record::Head, &after.head));
             write.push(encode(Record::Log, &(&self.lineage, &after.keeper.log)));
@@ -313,7 +322,7 @@ impl Saver {
         self.cargoes().any(|it| it.vote == Some(run))
     }
 
-    /// Whether a change of `record` still waits for the disk.
+    /// Whether a [saved](Self::save_record) change of `record` still waits for the disk.
     pub fn holds_up(&self, record: Record) -> bool {
         self.cargoes().any(|it| it.records.contains_key(&record))
     }
@@ -347,7 +356,12 @@ impl Saver {
         self.waiting.is_due = true;
     }
 
-    /// The same, with whichever write comes next.
+    pub fn save_snapshot(&mut self, snapshot: Unwritten) {
+        self.waiting.snapshot = Some(snapshot.into());
+        self.waiting.is_due = true;
+    }
+
+    /// Saves a record with whichever write comes next.
     pub fn save_record_later(&mut self, (record, bytes): (Record, Vec<u8>)) {
         self.waiting.records.insert(record, bytes);
     }
@@ -431,6 +445,7 @@ impl Saver {
         self.waiting.requests = newer.requests;
         self.waiting.vote = self.waiting.vote.max(newer.vote);
         self.waiting.records.extend(newer.records);
+        self.waiting.snapshot = newer.snapshot.or(self.waiting.snapshot.take());
         self.take_back_from(newer.taken_back_from);
         newer.steps.into_iter().for_each(|it| self.step(it));
         (newer.learned.into_iter()).for_each(|(run, it)| self.save_learned(run, it));

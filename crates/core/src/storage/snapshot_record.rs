@@ -1,6 +1,8 @@
 //! The snapshot on a station's disk. It is saved with its fields, which a new epoch may add to.
 
+use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +12,7 @@ use crate::storage::store::{encode, load};
 use crate::storage::voter::first_replica;
 use crate::{Field, Fleet, Record, Role, StationId, Store, StoreError, Write};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Hash, Serialize, Deserialize)]
 pub(crate) enum Kept {
     Snapshot(Snapshot),
     /// As it is saved before the vote, so that no vote waits for the algorithm.
@@ -29,7 +31,16 @@ impl Kept {
     }
 }
 
-pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 3] {
+/// A snapshot that waits for the disk. It is encoded only as it is written, since that takes time and room.
+pub(crate) struct Unwritten(pub Arc<Fleet>, pub Kept);
+
+impl Hash for Unwritten {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.1.hash(state);
+    }
+}
+
+pub(crate) fn records(Unwritten(fleet, kept): &Unwritten) -> [(Record, Vec<u8>); 3] {
     [
         encoded(fleet, kept),
         encode(Record::Adopted, &kept.snapshot().adopted_runs),

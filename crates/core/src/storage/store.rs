@@ -143,6 +143,11 @@ impl Record {
         if is_json(self) {
             bytes.extend(serde_json::to_vec(value).expect("plain data"));
         } else {
+            // A microcontroller has no room for a snapshot's bytes to double as they grow.
+            if crate::basics::IS_SMALL {
+                let len = postcard::experimental::serialized_size(value).expect("plain data");
+                bytes.reserve_exact(len + CHECKSUM_LEN);
+            }
             bytes = postcard::to_extend(value, bytes).expect("plain data");
         }
         bytes.extend(checksum(self, &bytes));
