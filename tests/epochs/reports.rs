@@ -46,7 +46,7 @@ impl Camp {
                     self.conditions.insert(report.station, report.condition);
                     taken.answer
                 });
-                let answers = Acknowledgement::new(window.run, answers);
+                let answers = Acknowledgement::new(&key, window.run, answers);
                 fleet.client(0).acknowledge(&answers).unwrap();
                 self.next_window = window.run + 1;
             }

@@ -51,7 +51,7 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
             let (answers, gaps) = history.add_window(status.station, window.run, &reports)?;
             gateway
                 .station
-                .acknowledge(&Acknowledgement::new(window.run, answers))?;
+                .acknowledge(&Acknowledgement::new(key, window.run, answers))?;
             if !gaps.is_empty() {
                 gateway.note_loss(Loss::Records)?;
             }

@@ -3,9 +3,11 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use super::sealed::{Report, Secret};
+use super::sealed::{CampKey, Report};
+use crate::fleet::hash;
 use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN, ROVERS_A_PAGE};
 use crate::{Fleet, Run, StationId};
 
@@ -36,6 +38,8 @@ pub struct Acknowledgement {
     pub run: Run,
     /// A digit for each id.
     answers: String,
+    /// So that no other client of the station can have a rover believe its records delivered.
+    signature: Vec<u8>,
 }
 
 impl Answer {
@@ -49,7 +53,7 @@ impl Answer {
 
 impl Acknowledgement {
     /// Of two copies of one rover neither is answered, since each would misread the other's answer.
-    pub fn new(run: Run, answers: impl IntoIterator<Item = Answer>) -> Self {
+    pub fn new(key: &CampKey, run: Run, answers: impl IntoIterator<Item = Answer>) -> Self {
         let mut digits: Vec<Option<u8>> = Vec::new();
         for Answer { station, digit } in answers {
             digits.resize(digits.len().max(usize::from(station) + 1), None);
@@ -58,12 +62,22 @@ impl Acknowledgement {
         }
         let answers = digits.iter().map(|it| char::from(b'0' + it.unwrap_or(0)));
         let answers = answers.collect();
-        Acknowledgement { run, answers }
+        let signature = key.signing.sign(&hash(&(run, &answers))).to_bytes().into();
+        Acknowledgement {
+            run,
+            answers,
+            signature,
+        }
     }
 
-    /// Whether it could come from [`Self::new`].
-    pub fn is_sound(&self) -> bool {
-        self.answers.bytes().all(|it| (b'0'..=b'3').contains(&it))
+    /// Whether it was made with the key of this `camp`.
+    pub fn is_from(&self, camp: &[u8; 32]) -> bool {
+        let check = || {
+            let signature = Signature::from_slice(&self.signature)?;
+            let signed = hash(&(self.run, &self.answers));
+            VerifyingKey::from_bytes(camp)?.verify_strict(&signed, &signature)
+        };
+        check().is_ok()
     }
 
     /// As it travels, from the start of a rover that has this `tag`.
@@ -83,11 +97,11 @@ impl Acknowledgement {
     }
 }
 
-/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `secret`.
+/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `pad`.
 pub(super) fn unpack(
     bytes: &[u8],
     (fleet, station): (&Fleet, StationId),
-    (run, secret): (Run, Secret),
+    (run, pad): (Run, u8),
 ) -> Option<(u16, Verdict)> {
     let (head, answers) = bytes.split_at_checked(ANSWERS_HEAD_LEN)?;
     let (tag, head) = head.split_first_chunk()?;
@@ -99,7 +113,7 @@ pub(super) fn unpack(
     .then_some(())?;
     let place = page(fleet, run).position(|it| it == station)?;
     let digit = answers.get(place / ANSWERS_A_BYTE)? >> (2 * (place % ANSWERS_A_BYTE)) & 3;
-    let verdict = (digit.checked_sub(1)? + 3 - secret.pad(run)) % 3;
+    let verdict = (digit.checked_sub(1)? + 3 - pad) % 3;
     let verdicts = [Verdict::Saved, Verdict::Lacking, Verdict::Behind];
     Some((u16::from_le_bytes(*tag), verdicts[usize::from(verdict)]))
 }

@@ -22,8 +22,9 @@ const WAITING_RECORDS: usize = 4_096;
 const KEPT_BYTES: usize = 1 << 18;
 pub(super) const KEPT_RECORDS: usize = 1_024;
 
-/// A batch takes records until it has so many symbols, since each batch waits a run for its answer.
+/// A batch takes records until it has so many symbols or bytes, since each batch waits a run for its answer.
 const BATCH_SYMBOLS: usize = 32;
+const BATCH_BYTES: usize = 1 << 17;
 
 /// A rover moves on without a gateway that has missed so many answers.
 const PATIENCE: usize = 8;
@@ -44,9 +45,17 @@ pub struct Queued {
     pub record: Record,
 }
 
-/// How far a rover has got, as three points. It costs only time if this is lost or old.
+/// How far a rover has got. It costs only time if this is lost or old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress([u64; 3]);
+pub struct Progress {
+    /// That of the last record delivered, and those of the batch.
+    points: [u64; 3],
+    /// Its answer comes in the next run, and the rover may restart before that.
+    last_sent: Option<Sent>,
+}
+
+/// A report's run, the pad of its answer, and its batch.
+type Sent = (Run, u8, Batch);
 
 /// What has become of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,7 +162,7 @@ pub struct Reporter {
     encoder: Option<(Batch, usize, SourceBlockEncoder)>,
     /// The records by which it next goes back.
     step: usize,
-    sent: VecDeque<(Run, Secret, Batch)>,
+    sent: VecDeque<Sent>,
     /// By tag: whether each has saved the batch, and the windows since its last answer.
     gateways: BTreeMap<u16, (bool, usize)>,
     acknowledgement: Option<Acknowledgement>,
@@ -182,7 +191,7 @@ impl Reporter {
             is_begun: false,
             encoder: None,
             step: 1,
-            sent: VecDeque::new(),
+            sent: at.last_sent.into_iter().collect(),
             gateways: BTreeMap::new(),
             acknowledgement: None,
             has_peer: false,
@@ -190,7 +199,9 @@ impl Reporter {
             last_heard: None,
         };
         saved.into_iter().for_each(|queued| it.add(queued));
-        let [delivered, start, end] = at.0.map(|at| it.points.iter().position(|&it| it == at));
+        let [delivered, start, end] = at
+            .points
+            .map(|at| it.points.iter().position(|&it| it == at));
         it.delivered = delivered.unwrap_or(0);
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);
@@ -245,7 +256,9 @@ impl Reporter {
 
     /// For the next start.
     pub fn progress(&self) -> Progress {
-        Progress([self.delivered, self.batch.start, self.batch.end].map(|it| self.points[it]))
+        let points = [self.delivered, self.batch.start, self.batch.end].map(|it| self.points[it]);
+        let last_sent = self.sent.back().copied();
+        Progress { points, last_sent }
     }
 
     /// Takes its gateway's answers, which the next offer carries.
@@ -259,7 +272,7 @@ impl Reporter {
         if !self.is_begun {
             self.begin_batch(
                 self.batch.start,
-                BATCH_SYMBOLS * answers::pages(fleet) * symbol_len,
+                BATCH_BYTES.min(BATCH_SYMBOLS * answers::pages(fleet) * symbol_len),
             );
         }
         let waiting = self.waiting().0 as u16;
@@ -336,9 +349,9 @@ impl Reporter {
     /// Takes a window of `fleet`. Returns the places of the records that it no longer keeps.
     pub fn hear(&mut self, fleet: &Fleet, heard: &Heard) -> Vec<u64> {
         let (offer, patience) = (&heard.offer, PATIENCE * answers::pages(fleet));
+        self.sent.retain(|it| it.0 < heard.run);
         if heard.was_carried && heard.epoch == fleet.epoch() {
-            self.sent.retain(|it| it.0 < heard.run);
-            (self.sent).push_back((heard.run, offer.secret, offer.batch));
+            (self.sent).push_back((heard.run, offer.secret.pad(heard.run), offer.batch));
             (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
         }
         (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
@@ -348,11 +361,10 @@ impl Reporter {
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
         self.is_begun |= own == [offer.batch.after, offer.batch.upto] && offer.batch.len > 0;
         let mut is_behind = false;
-        for (row, &(run, secret, batch)) in
+        for (row, &(run, pad, batch)) in
             (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
         {
-            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, secret))
-            {
+            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, pad)) {
                 let gateway = self.gateways.entry(tag).or_default();
                 (gateway.1, self.last_heard) = (0, self.last_heard.max(Some(run)));
                 if own == [batch.after, batch.upto] {

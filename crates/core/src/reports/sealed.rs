@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 use core::convert::Infallible;
 
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as X25519;
@@ -29,8 +30,12 @@ const A_METRE: f64 = 1e2;
 /// The point before a rover's first record.
 pub(super) const ORIGIN: u64 = 0;
 
-/// Opens every report. Only a gateway at base camp has it.
-pub struct CampKey(<X25519 as Kem>::PrivateKey);
+/// Opens every report, and signs the answers. Only a gateway at base camp has it.
+pub struct CampKey {
+    pub(super) signing: SigningKey,
+    /// The same key on the Montgomery form of its curve, so that an announcement carries only one.
+    opening: <X25519 as Kem>::PrivateKey,
+}
 
 /// One rover's, in one window.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,12 +91,14 @@ impl Batch {
 impl CampKey {
     /// None unless there are 32 `bytes`.
     pub fn from_bytes(bytes: &[u8]) -> Option<CampKey> {
-        Deserializable::from_bytes(bytes).ok().map(CampKey)
+        let signing = SigningKey::from_bytes(bytes.try_into().ok()?);
+        let opening = Deserializable::from_bytes(&signing.to_scalar_bytes()).ok()?;
+        Some(CampKey { signing, opening })
     }
 
     /// What every rover holds.
     pub fn public(&self) -> [u8; 32] {
-        X25519::sk_to_pk(&self.0).to_bytes().into()
+        self.signing.verifying_key().to_bytes()
     }
 
     /// The report that was `sealed` to it, and heard in `run`.
@@ -99,7 +106,7 @@ impl CampKey {
         let (fresh, text) = sealed.split_at_checked(32)?;
         let fresh = Deserializable::from_bytes(fresh).ok()?;
         let setup = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519>;
-        let mut context = setup(&OpModeR::Base, &self.0, &fresh, INFO).ok()?;
+        let mut context = setup(&OpModeR::Base, &self.opening, &fresh, INFO).ok()?;
         let (text, mut secret) = (context.open(text, &[]).ok()?, Secret::default());
         context.export(PAD, &mut secret.0).ok()?;
         Report::parse(&text, secret.pad(run))
@@ -114,7 +121,8 @@ impl Report {
         for (value, width) in self.fields().into_iter().zip(WIDTHS) {
             bits.put(value.min((1 << width) - 1), width);
         }
-        let camp = Deserializable::from_bytes(camp).ok()?;
+        let camp = VerifyingKey::from_bytes(camp).ok()?.to_montgomery();
+        let camp = Deserializable::from_bytes(camp.as_bytes()).ok()?;
         let random = &mut Seeded(blake3::Hasher::new_keyed(&seed).finalize_xof());
         let setup = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>;
         let (fresh, mut context) = setup(&OpModeS::Base, &camp, INFO, random).ok()?;

@@ -150,7 +150,7 @@ impl Gateway {
             self.gaps += usize::from(taken.has_gap);
             taken.answer
         });
-        Acknowledgement::new(run, answers)
+        Acknowledgement::new(key, run, answers)
     }
 }
 
@@ -323,6 +323,17 @@ fn a_full_queue_refuses_and_a_gateway_is_told_of_what_the_rover_no_longer_keeps(
     crew.gateways.insert(0, Gateway::default());
     crew.play_until(50, |it| !it.keys(0, 1).is_empty());
     assert_eq!((crew.keys(0, 1)[0], crew.gateways[&0].gaps), ("2", 1));
+}
+
+#[test]
+fn a_rover_that_restarts_between_all_runs_loses_no_time() {
+    let mut crew = Crew::new(&canyon(3, 600.0, 1), 128, &[0]);
+    crew.submit(1, "k", noise(1, 600)).unwrap();
+    for _ in 0..6 {
+        crew.play(&mut ());
+        crew.restart(1);
+    }
+    assert_eq!(crew.fate(1, "k"), RecordFate::Delivered);
 }
 
 #[test]

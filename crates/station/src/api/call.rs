@@ -181,11 +181,7 @@ impl Call {
             "/v1/condition" => plain(condition(request)?),
             "/v1/reports" => query(request).map(Call::Windows),
             "/v1/reports/acknowledgement" => {
-                let given: Acknowledgement = body(request, r#"{"run": 7, "answers": "1302"}"#)?;
-                let unsound = || bad_request("`answers` must be digits from 0 to 3");
-                plain(Call::Acknowledge(
-                    Some(given).filter(|it| it.is_sound()).ok_or_else(unsound)?,
-                ))
+                plain(Call::Acknowledge(body(request, "a gateway makes")?))
             }
             "/v1/fate" => query(request).map(Call::Fate),
             "/v1/keys" => query(request).map(Call::Keys),

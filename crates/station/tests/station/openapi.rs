@@ -2,6 +2,7 @@
 
 use quiet_mesh_client::FenceReport;
 use quiet_mesh_core::Role;
+use quiet_mesh_core::reports::{Acknowledgement, CampKey};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -180,6 +181,17 @@ fn so_do_those_of_reports() {
     site.start_air_over(&scenario, quiet_mesh_radio::control::Clock::Virtual);
     site.start_stations(site.roster.clone().ids());
     let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
+    let answers = |key: &[u8]| {
+        json!(Acknowledgement::new(
+            &CampKey::from_bytes(key).unwrap(),
+            0,
+            []
+        ))
+        .to_string()
+    };
+    let own_key = std::fs::read(site.path("fleet/camp-key")).unwrap();
+    let forged = site.http(0, "POST /v1/reports/acknowledgement", &answers(&[1; 32]));
+    assert_says(forged.1, "not signed");
     let too_long = json!({"key": "b", "data": "A".repeat(87_384)}).to_string();
     for (id, line, body, code) in [
         (
@@ -204,7 +216,7 @@ fn so_do_those_of_reports() {
         (
             0,
             "POST /v1/reports/acknowledgement",
-            r#"{"run":0,"answers":"03"}"#,
+            &answers(&own_key),
             200,
         ),
         (

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use super::{Answer, Handlers, SAVE_PATIENCE};
 use crate::Folder;
-use crate::api::cause::{Cause, Failure};
+use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 use crate::fleet::random_secret;
 use crate::store::Queue;
@@ -248,7 +248,11 @@ impl Handlers {
     }
 
     pub(super) fn acknowledge(&self, acknowledgement: Acknowledgement) -> Answer {
-        (self.reports()?.0.reporter.borrow_mut()).acknowledge(acknowledgement);
+        let (reports, camp) = self.reports()?;
+        if !acknowledgement.is_from(&camp) {
+            return Err(bad_request("this is not signed with the fleet's camp key"));
+        }
+        reports.reporter.borrow_mut().acknowledge(acknowledgement);
         self.offer_report();
         Ok(Response::json(&json!({})))
     }
