@@ -1,6 +1,7 @@
 //! One run in the cells that some posts could hear. Most posts lie under a cover that never fails,
 //! so most runs need no cell to be played.
 
+mod loans;
 mod rover_schedulers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rand::prelude::*;
 
+use self::loans::{Effect, Loans};
 use self::rover_schedulers::Crowd;
 use super::cells::{Beats, Cells, Fixed, Lives, Opening, Outset};
 use crate::features::Failure;
@@ -36,8 +38,7 @@ pub(crate) struct CellRun<'a> {
     run: Run,
     outset: &'a Outset,
     lives: Lives,
-    /// By colour, the listeners that may lend their halves, each with its borrowers.
-    loans: Vec<Vec<(Index, Vec<Index>)>>,
+    loans: Loans,
     /// What a planted flaw does to every cover's range.
     cover_share: f64,
     /// By station.
@@ -49,15 +50,10 @@ impl<'a> CellRun<'a> {
     pub fn new(subject: &'a Subject, faults: &[Fault], run: Run) -> Self {
         let (cells, season) = subject.fenced.as_ref().expect("the mesh is on cells");
         let (design, control) = (cells.layout.fence().design, subject.conditions.control);
-        let (lives, layout) = (Lives::of(cells, faults), &cells.layout);
-        let loans = |colour| {
-            let lenders = (layout.open(colour).iter())
-                .filter(|&&it| lives.may_be_missed(cells, cells.id(it)));
-            Vec::from_iter(lenders.map(|&it| (it, layout.borrowers(it))))
-        };
+        let (lives, outset) = (Lives::of(cells, faults), season.outset(run));
         CellRun {
-            outset: season.outset(run),
-            loans: (0..cells.colours()).map(loans).collect(),
+            loans: Loans::of(cells, outset, &lives),
+            outset,
             lives,
             cover_share: control.map_or(1.0, |it| it.cover_share(&design)),
             voices: cells.indices.iter().map(|_| Vec::new()).collect(),
@@ -88,7 +84,8 @@ impl<'a> CellRun<'a> {
         let is_sure = |it: &RadioPath| {
             self.cover(it.station, half) >= it.needs
                 && self.cell_of(it.station, half).is_none()
-                && self.loans_near(it.station, half).next().is_none()
+                && (self.loan(it.station, half))
+                    .is_none_or(|loan| self.shortened(loan.least_cover) >= it.needs)
                 && self.lives.never_fails(it.station)
         };
         !self.subject.powers_add() && earshot.iter().any(is_sure)
@@ -161,20 +158,19 @@ impl<'a> CellRun<'a> {
     fn cover(&self, id: StationId, half: usize) -> u16 {
         let cover =
             |index: Index| self.outset.covers[usize::from(index)][half % self.cells.colours()];
-        (f64::from(self.cells.index(id).map_or(0, cover)) * self.cover_share) as u16
+        self.shortened(self.cells.index(id).map_or(0, cover))
+    }
+
+    fn shortened(&self, cover: u16) -> u16 {
+        (f64::from(cover) * self.cover_share) as u16
     }
 
     fn cell_of(&self, id: StationId, half: usize) -> Option<Index> {
         self.cells.calls_for[usize::from(self.cells.index(id)?)][half % self.cells.colours()]
     }
 
-    /// Those that may change what a fixed station sends in a `half`.
-    fn loans_near(&self, id: StationId, half: usize) -> impl Iterator<Item = &(Index, Vec<Index>)> {
-        let (layout, index) = (&self.cells.layout, self.cells.index(id));
-        let design = layout.fence().design;
-        let within_m = design.reach_m + 2.0 * design.range_m;
-        (self.loans[half % self.cells.colours()].iter())
-            .filter(move |it| index.is_some_and(|own| layout.fence().path_m(own, it.0) < within_m))
+    fn loan(&self, id: StationId, half: usize) -> Option<&Effect> {
+        (self.loans).effect(self.cells.index(id)?, half % self.cells.colours())
     }
 
     fn may_reach(&self, path: &RadioPath, half: usize) -> bool {
@@ -184,7 +180,7 @@ impl<'a> CellRun<'a> {
         self.cells.index(path.station).is_none()
             || raised * f64::from(self.cover(path.station, half)) >= f64::from(path.needs)
             || self.cell_of(path.station, half).is_some()
-            || self.loans_near(path.station, half).next().is_some()
+            || self.loan(path.station, half).is_some()
             || self.has(Control::StaleRelay) && !self.lives.never_fails(path.station)
     }
 
@@ -197,9 +193,8 @@ impl<'a> CellRun<'a> {
             for half in (0..cells.halves()).filter(|&it| is_heard(cells.id(index), it)) {
                 heard.entry(index).or_default().push(half);
                 listeners.extend(self.cell_of(cells.id(index), half));
-                for (lender, borrowers) in self.loans_near(cells.id(index), half) {
-                    listeners.extend(borrowers.iter().chain([lender]));
-                }
+                listeners
+                    .extend((self.loan(cells.id(index), half).iter()).flat_map(|it| &it.listeners));
             }
         }
         let crowd = |&listener: &Index| self.crowd(mesh, listener, is_heard);
@@ -284,10 +279,12 @@ impl<'a> CellRun<'a> {
         is_heard: &dyn Fn(StationId, usize) -> bool,
     ) -> Option<Crowd<'a>> {
         let (layout, stations) = (&self.cells.layout, &self.subject.scenario.stations);
-        let lends = |&it: &usize| self.loans[it].iter().any(|it| it.1.contains(&listener));
-        let colours = (0..self.cells.colours())
-            .filter(lends)
-            .chain(layout.colour(listener));
+        let may_open = |&it: &usize| {
+            layout.colour(listener) == Some(it)
+                || (self.loans.effect(listener, it))
+                    .is_some_and(|it| it.listeners.contains(&listener))
+        };
+        let colours = (0..self.cells.colours()).filter(may_open);
         let mut halves = colours.flat_map(|it| layout.halves(it));
         // No invitation is meant to go as far as a rover is heard.
         let swing = range_ratio(2.0 * self.subject.conditions.swing);

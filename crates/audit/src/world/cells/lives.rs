@@ -86,10 +86,10 @@ impl Lives {
     }
 
     /// Whether others may take a station to be down as the raises begin.
-    pub(in crate::world) fn may_be_missed(&self, cells: &Cells, station: StationId) -> bool {
+    pub(in crate::world) fn may_be_missed(&self, cells: &Cells) -> impl Fn(StationId) -> bool {
         let raises = cells.first_slot(Stage::Raises, 0);
-        self.running[usize::from(station)] < raises
-            || self.cuts.iter().any(|it| it.0.start < raises)
+        let is_cut = self.cuts.iter().any(|it| it.0.start < raises);
+        move |id| is_cut || self.running[usize::from(id)] < raises
     }
 
     /// Whether a station is on the air from start to end.
