@@ -390,7 +390,7 @@ fn a_theft_among_800_travels_in_one_run_after_a_hundred_others() {
         next.first_run += 1;
         let next = parent.followed_by(next, &changes, &catalog).unwrap();
         let whole = trial_announcement(&parent, &next, None, &changes).unwrap();
-        let travels = parent.abridged_len(&whole);
+        let travels = parent.abridged(&whole).len();
         assert!(
             travels <= BYTES_A_RUN && whole.len() > 5 * BYTES_A_RUN,
             "{travels} bytes"

@@ -283,7 +283,7 @@ class Crew:
             site.note("command", change=change["change"], line=line, code=code, errors=errors)
             # One that was killed once it had told of its change has still made it.
             if out.endswith("\n"):
-                return dict(json.loads(out)), errors
+                return dict(json.loads(out.splitlines()[-1])), errors
             if "--share-air" in errors and "--share-air" not in words:
                 return await self.command(change, [*words, "--share-air"], draw, hear)
             # `provision` refuses to repeat what it has finished.

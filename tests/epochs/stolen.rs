@@ -1,10 +1,8 @@
 //! One change at a time: a command waits for another, and no theft is lost to a rival.
 
-use std::time::Duration;
 use std::{fs, thread};
 
 use quiet_mesh_testing::wait_until;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::process::Process;
@@ -41,31 +39,25 @@ impl Fleet {
 }
 
 #[test]
-fn a_theft_waits_for_a_change_that_the_next_run_commits() {
-    let mut fleet = in_the_field();
-    let replacement = fleet.change("replace fleet 5");
-    fleet.play_through(2);
-    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
-    wait_until(|| fleet.dir.read("log").contains("Waiting"));
-    assert!(!fleet.has("fleet/epoch-2"));
-    fs::remove_file(fleet.dir().join("fleet/station-0/api.sock")).unwrap();
-    wait_until(|| fleet.client(0).status().is_ok());
-    fleet.play_through(3);
-    assert!(theft.0.wait().unwrap().success());
-    fleet.see_through(4, &replacement);
-    fleet.play(5..=7);
-    assert_eq!(fleet.roster("fleet/epoch-2").first_run, 6);
-    assert_eq!(fleet.result(5, 7)["sum"], 255 - 8);
-}
-
-#[test]
-#[should_panic(expected = "the theft is slow")]
-fn known_issue_a_theft_takes_three_runs_though_another_change_came_a_run_before() {
-    let fleet = in_the_field();
-    fleet.change("replace fleet 5");
-    fleet.play_through(2);
-    let (theft, _) = fleet.change_while_playing(3, "stolen fleet 3");
-    assert!(theft["first_run"] == 5, "the theft is slow");
+fn a_theft_takes_three_runs_though_the_next_commits_another_change() {
+    for (other, via) in [("replace fleet 5", 0), ("add fleet new.csv", ROVERS)] {
+        let mut fleet = in_the_field();
+        fleet.write("new.csv", "x_m,y_m\n10,0\n");
+        let other = fleet.change(other);
+        fleet.play_through(2);
+        let line = format!("fleet stolen fleet 3 --via fleet/station-{via} --json");
+        let mut theft = Process::start(fleet.dir(), &line, "log");
+        wait_until(|| fleet.dir.read("log").contains("Waiting"));
+        fs::remove_file(fleet.dir().join(format!("fleet/station-{via}/api.sock"))).unwrap();
+        wait_until(|| fleet.client(via).status().is_ok());
+        fleet.play_through(3);
+        assert!(theft.0.wait().unwrap().success());
+        assert!(fleet.dir.read("log").contains("\"repeat\":false"));
+        fleet.see_through(4, &other);
+        fleet.play_through(5);
+        assert_eq!(fleet.status(0)["last_commit"]["epoch"], 2);
+        assert!(fleet.result(3, 5).is_null() && !fleet.result(0, 5).is_null());
+    }
 }
 
 #[test]
@@ -160,11 +152,10 @@ fn a_theft_is_signed_again_if_a_run_spreads_its_rival_before_it_is_handed_over()
             let open = fs::read_dir(format!("/proc/{}/fd", theft.0.id())).unwrap();
             (open.flatten()).any(|it| it.path().read_link().is_ok_and(|it| it == out))
         });
-        let signal = |it| kill_process(Pid::from_child(&theft.0), it).unwrap();
-        signal(Signal::STOP);
+        theft.pause();
         fleet.play_through(2);
         folder.unlock().unwrap();
-        signal(Signal::CONT);
+        theft.resume();
         wait_until(|| fleet.dir.read("log").contains("is due with"));
         fleet.play_until(3..12, |run| {
             fleet.await_sight_by(&mut theft);
@@ -216,16 +207,11 @@ fn a_theft_that_waits_signs_before_the_other_commands_that_wait() {
     };
     let _season = waiting("season fleet", "season.log");
     let mut theft = waiting("stolen fleet 3", "theft.log");
-    // The season gets a start that it would be sure to use.
-    let signal = |it| kill_process(Pid::from_child(&theft.0), it).unwrap();
-    signal(Signal::STOP);
-    fleet.play_through(3);
-    fleet.await_epoch(0, 1);
-    thread::sleep(Duration::from_secs(1));
-    signal(Signal::CONT);
-    wait_until(|| !fleet.status(0)["next_epoch"].is_null());
+    // It is never seen again.
+    theft.0.kill().unwrap();
+    fleet.play(3..=5);
+    assert_eq!(fleet.result(0, 5)["sum"], 255 - 8);
     assert_eq!(fleet.roster("fleet/epoch-2").retired, [3]);
-    assert!(theft.0.wait().unwrap().success());
 }
 
 #[test]

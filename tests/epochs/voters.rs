@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use quiet_mesh_core::{Role, ScheduleKind};
 use quiet_mesh_station::Folder;
+use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
+use crate::common::process::Process;
 use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
 
@@ -167,8 +169,15 @@ fn a_change_chooses_which_relays_vote() {
         &format!("fleet voters fleet 8,9,3 {VIA}"),
         "does not stand in the fence",
     );
-    let run = fleet.see_through(2, &fleet.change("voters fleet 8,9,10,11"));
+    let line = format!("fleet voters fleet 8,9,10,11 {VIA} --wait --json");
+    let mut command = Process::start(fleet.dir(), &line, "log");
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    let run = 4;
+    fleet.play(2..=run);
+    assert!(command.0.try_wait().unwrap().is_none());
     fleet.play_through(run + 1);
+    assert!(command.0.wait().unwrap().success());
+    assert!(fleet.dir.read("log").contains("\"stage\":\"in-force\""));
     assert_eq!(
         fleet.voters(),
         json!({"epoch": 1, "is_fixed": true, "quorum": 3})

@@ -8,7 +8,7 @@ use quiet_mesh_core::change::Refusal;
 use quiet_mesh_core::{Allowance, Catalog, Run, StationId};
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, OperatorFolders, Roster, Secret, hand_announcement,
-    note_in_force, random_secret, trial_announcement,
+    hand_follower, note_in_force, random_secret, trial_announcement,
 };
 
 use super::changes::EpochDifference;
@@ -21,7 +21,7 @@ use super::repeats::{asked, earlier, has_theft, is_done, pin};
 use super::request::{self, Request};
 use super::service::{LostService, less_the_retired};
 use super::via::{Via, lost_quorum, no_quorum};
-use super::waiting::{Place, RUNS_AWAITED, await_commit, await_run, await_turn};
+use super::waiting::{RUNS_AWAITED, await_commit, await_run, await_turn};
 
 /// A station that refuses a change more often than this has more than a rival in the way.
 const MOST_RETRIES: u32 = 3;
@@ -35,11 +35,11 @@ enum Step {
 
 pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     let mut folders = OperatorFolders::around(&change.target().fleet)?;
-    let mut place = Place::take(&change)?;
+    // A theft that was signed while the change before it was under way.
+    let mut signed: Option<Box<Outcome>> = None;
     let (mut retries, mut runs_apart, mut has_waited) = (0, 0, false);
     loop {
         let target = change.target();
-        place.let_thefts_pass(target);
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
         let mut via = Via::open(&target.via, &folders, catalog)?;
         // One that has just caught up with a rival is with its fleet again after a run.
@@ -62,12 +62,26 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
             }
             step => step?,
         };
+        if let (Step::WaitFor(other), Change::Stolen { .. }, Some(_)) = (&step, &change, &turn) {
+            // Whatever is in its way now is met again after the wait.
+            let after = via.after(other, &folders);
+            if let Ok(Step::Tell(it)) =
+                after.and_then(|mut it| self::step(&mut change, &mut it, &folders))
+            {
+                signed = signed
+                    .filter(|old| old.roster.serial() == it.roster.serial())
+                    .or(Some(it));
+            }
+        }
         drop(turn);
         let target = change.target();
         match step {
             Step::WaitFor(other) => await_turn(&via, &other, target)?,
-            Step::Tell(outcome) => {
-                place.leave();
+            Step::Tell(mut outcome) => {
+                let own = signed
+                    .take()
+                    .filter(|it| it.roster.serial() == outcome.roster.serial());
+                outcome.is_repeat &= own.is_none_or(|it| it.is_repeat);
                 outcome.report(&change, &via)?;
                 // A theft that has gone ahead of a change which others hold can still lose, and must then be signed
                 // again. A stand-in's clock may be waiting for this command, but not if a run has started meanwhile.
@@ -78,7 +92,10 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
                         .is_some_and(|it| it.serial() != outcome.roster.serial());
                 let may_lose = !via.holds_it_alone && !via.status.virtual_clock;
                 let waits = target.wait || has_rival && (may_lose || via.has_run_started());
-                if !waits || await_commit(&via, &outcome.roster)? {
+                if !waits || await_commit(&via, &change, &outcome.roster)? {
+                    if waits && outcome.stage == Stage::UnderWay {
+                        outcome.report_in_force(&change, &via)?;
+                    }
                     if waits || outcome.stage == Stage::InForce && !target.dry_run {
                         outcome
                             .new_folders()
@@ -87,7 +104,6 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
                     let folder = outcome.folder.filter(|_| !target.dry_run);
                     return Ok(folder.iter().try_for_each(|it| request::note_told(it))?);
                 }
-                place = Place::take(&change)?;
             }
         }
         (retries, has_waited) = (0, true);
@@ -100,7 +116,8 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
 /// Returns it if the station holds a rival that goes first.
 fn finish_last<'a>(via: &mut Via, folders: &'a OperatorFolders) -> Result<Option<&'a Roster>> {
     let last = (folders.all().iter()).rfind(|it| Request::of(it.path()).is_some());
-    let Some(last) = last.filter(|it| it.roster.is_child_of(&via.parent.roster)) else {
+    let mut line = last.into_iter().flat_map(|it| folders.line_of(&it.roster));
+    let Some(last) = line.find(|it| it.roster.is_child_of(&via.parent.roster)) else {
         return Ok(None);
     };
     if via.pending.as_ref().map(Roster::serial) != Some(last.roster.serial()) {
@@ -138,7 +155,9 @@ fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result
         (via.pending.as_ref()).is_some_and(|pending| pending.serial() == it.roster.serial())
     };
     if let Some(made) = earlier.filter(is_pending) {
-        via.folder.take_names(made.path(), via.catalog)?;
+        if !via.is_early() {
+            via.folder.take_names(made.path(), via.catalog)?;
+        }
         return tell(Outcome::repeat(made, Stage::UnderWay));
     }
     let in_force = earlier.filter(|it| via.parent.roster.follows(&it.roster));
@@ -276,8 +295,8 @@ impl Draft {
         via.check_stays_in(&roster)?;
         let whole = trial_announcement(parent, &roster, edit.site.as_ref(), &edit.changes)?;
         let fleet = parent.roster.fleet(via.catalog)?;
-        let runs = Allowance::of(&fleet, parent.abridged_len(&whole) as u16).runs;
-        roster.first_run = via.next_run()? + runs;
+        let runs = Allowance::of(&fleet, parent.abridged(&whole).len() as u16).runs;
+        roster.first_run = via.first_run(runs)?;
         Ok(Draft { edit, roster, runs })
     }
 
@@ -296,7 +315,7 @@ impl Draft {
             return Ok(Outcome::new(roster, None, request, Stage::Tried));
         }
         // A run may have started meanwhile.
-        roster.first_run = via.next_run()? + runs;
+        roster.first_run = via.first_run(runs)?;
         let mut site = edit.site.clone();
         if let Some(site) = site
             .as_mut()
@@ -409,6 +428,14 @@ fn void_folders(lost: &OperatorFolder) -> Result<Option<String>> {
 fn hand_over(made: &Path, via: &Via) -> Result<()> {
     let file = made.join(OperatorFolder::ANNOUNCEMENT);
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    if via.is_early() {
+        hand_follower(
+            &via.folder,
+            via.parent.roster.epoch,
+            &via.parent.abridged(&bytes),
+        )?;
+        return Ok(via.folder.client().reload().map(drop)?);
+    }
     hand_announcement(&via.folder, &bytes, via.catalog)?;
     via.folder.client().reload()?;
     via.folder.take_names(made, via.catalog)

@@ -33,7 +33,7 @@ pub(super) struct Outcome {
     pub request: Request,
     pub stage: Stage,
     /// Whether no epoch was needed, since an earlier one has the change.
-    is_repeat: bool,
+    pub is_repeat: bool,
 }
 
 impl Outcome {
@@ -69,6 +69,15 @@ impl Outcome {
         let folder = |id| Some((id, Folder::of(self.folder.as_ref()?, id)));
         let new = self.roster.new_hardware().into_iter().filter_map(folder);
         new.filter(|it| it.1.path().exists())
+    }
+
+    /// Ends a wait that it was reported before.
+    pub fn report_in_force(&mut self, change: &Change, via: &Via) -> Result<()> {
+        self.stage = Stage::InForce;
+        match change.target().json {
+            true => self.report(change, via),
+            false => Ok(print(format!("Epoch {} is in force.", self.roster.epoch))?),
+        }
     }
 
     pub fn report(&self, change: &Change, via: &Via) -> Result<()> {

@@ -14,15 +14,15 @@ use quiet_mesh_station::{
 use serde_json::json;
 
 /// A station takes no longer than this to change over.
-const CHANGEOVER: Duration = Duration::from_secs(5);
+const CHANGEOVER: Duration = Duration::from_secs(20);
 
 /// A station that is up is in one of so many runs.
 const RUNS_RECALLED: Run = 20;
 
 /// The next run to start, if the station is running and has the time. It lacks that for a moment when
 /// it starts or changes over.
-pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
-    for _ in 0..20 {
+fn next_run_of(folder: &Folder) -> Option<Run> {
+    for _ in 0..CHANGEOVER.as_millis() / 100 {
         match folder.client().status().ok()?.clock {
             Some(clock) => return Some(clock.run.map_or(0, |run| run + 1)),
             None => sleep(Duration::from_millis(100)),
@@ -35,7 +35,7 @@ pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
 pub(super) struct Via<'a> {
     pub folder: Folder,
     pub status: Status,
-    /// The epoch that it plays.
+    /// The epoch that it plays, or is [about to](Self::after).
     pub parent: Parent,
     /// The change that it holds, which has yet to begin.
     pub pending: Option<Roster>,
@@ -62,11 +62,10 @@ impl<'a> Via<'a> {
             let read = || -> Result<_> {
                 let (held, parent) = (
                     epochs_held(&folder, catalog)?,
-                    folders.parent_at(&folder, catalog)?,
+                    folders.parent_at(&folder, status.epoch, catalog)?,
                 );
                 ensure!(
-                    [held[0].epoch, parent.roster.epoch, client.status()?.epoch]
-                        == [status.epoch; 3],
+                    [held[0].epoch, client.status()?.epoch] == [status.epoch; 2],
                     "that station's folder does not have the epoch that it plays, as when its disk is full: give --via another"
                 );
                 Ok((held, parent))
@@ -92,6 +91,36 @@ impl<'a> Via<'a> {
                 catalog,
             });
         }
+    }
+
+    /// The station as it will be once that `pending` epoch has begun.
+    pub fn after(&self, pending: &Roster, folders: &OperatorFolders) -> Result<Self> {
+        let parent = folders.parent_at(&self.folder, pending.epoch, self.catalog)?;
+        ensure!(
+            parent.roster.serial() == pending.serial(),
+            "a rival has come"
+        );
+        Ok(Via {
+            folder: Folder::new(self.folder.path()),
+            status: self.status.clone(),
+            parent,
+            pending: None,
+            holds_it_alone: false,
+            ..*self
+        })
+    }
+
+    /// Whether it has yet to begin the epoch that it is read as playing.
+    pub fn is_early(&self) -> bool {
+        self.parent.roster.epoch > self.status.epoch
+    }
+
+    /// The first run of a change that takes so many `runs` to spread. A fence spreads one before its parent begins.
+    pub fn first_run(&self, runs: Run) -> Result<Run> {
+        let (parent, next) = (&self.parent.roster, self.next_run()?);
+        let is_ahead = self.is_early() && parent.fence.is_some();
+        let now = is_ahead.then(|| next_run_of(&self.folder)).flatten();
+        Ok((now.unwrap_or(next) + runs).max(parent.first_run + self.runs(1)))
     }
 
     /// Whether the station has left the epoch in which it was read.

@@ -1,13 +1,12 @@
 //! How a `fleet` command waits for another change, and for its own.
 
-use std::fs::File;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{Client, Status};
 use quiet_mesh_core::Run;
-use quiet_mesh_station::{OperatorFolder, Roster, epochs_held};
+use quiet_mesh_station::{Roster, epochs_held};
 
 use super::field::{Change, Target};
 use super::via::Via;
@@ -22,7 +21,7 @@ const RUNS_AHEAD: Run = 40;
 const HELD: Duration = Duration::from_secs(30);
 
 /// A wait lasts for runs, and outlives a restart of its station that takes no longer than this.
-const RESTART: Duration = Duration::from_secs(10);
+const RESTART: Duration = Duration::from_secs(30);
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -36,45 +35,12 @@ fn status_of(client: &Client) -> Result<Status> {
     }
 }
 
-/// A command's place among those that wait on one folder. A theft holds a lock on the folder's roster until it
-/// has handed its change over, and the others let it sign first.
-pub(super) struct Place {
-    roster: File,
-    is_theft: bool,
-}
-
-impl Place {
-    pub fn take(change: &Change) -> Result<Self> {
-        let target = change.target();
-        let roster = File::open(OperatorFolder::roster_file(&target.fleet))?;
-        let is_theft = matches!(change, Change::Stolen { .. });
-        if is_theft && !target.dry_run {
-            roster.lock_shared()?;
-        }
-        Ok(Place { roster, is_theft })
-    }
-
-    /// A theft whose command has been stopped holds the others up for a moment only.
-    pub fn let_thefts_pass(&self, target: &Target) {
-        let (client, since) = (Client::new(&target.via), Instant::now());
-        let is_free = || client.status().is_ok_and(|it| it.next_epoch.is_none());
-        let theft_waits = || self.roster.try_lock().map(|()| self.leave()).is_err();
-        while !self.is_theft && theft_waits() && is_free() && since.elapsed() < RESTART {
-            sleep(POLL);
-        }
-    }
-
-    pub fn leave(&self) {
-        drop(self.roster.unlock());
-    }
-}
-
-/// Watches the station until it `is_done`, or fails, having changed nothing, if the clock is held.
+/// Watches the station until it `is_done`, or fails if the clock is held.
 fn watch(
     via: &Via,
     target: &Target,
     why: &str,
-    is_done: impl Fn(&Status) -> Result<bool>,
+    mut is_done: impl FnMut(&Status) -> Result<bool>,
 ) -> Result<()> {
     eprintln!("Waiting, since {why}.");
     let (client, mut seen, mut since) = (via.folder.client(), None, Instant::now());
@@ -89,7 +55,7 @@ fn watch(
         }
         ensure!(
             target.wait || !status.virtual_clock || since.elapsed() < HELD,
-            "{why}, but the stand-in's clock is held, so nothing has been changed: play on, and repeat this"
+            "{why}, but the stand-in's clock is held, so this change is not in force: play on, and repeat this"
         );
         ensure!(
             status.clock.is_some() || since.elapsed() < 2 * HELD,
@@ -124,22 +90,23 @@ pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<(
         let is_over = (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
         ensure!(
             is_over || status.last_run < Some(until),
-            "{under_way}, but has not begun at that station, so nothing has been changed. If the station is cut off, repeat this --via another"
+            "{under_way}, but has not begun at that station, so this change is not in force. If the station is cut off, repeat this --via another"
         );
         Ok(is_over)
     })
 }
 
-/// Returns true once a run has committed in the epoch `own` or a descendant, and false if a rival has won.
-pub(super) fn await_commit(via: &Via, own: &Roster) -> Result<bool> {
-    let (client, mut held, mut read_at) = (via.folder.client(), Vec::new(), None);
+/// Returns true once a run has committed in the epoch `own` or a descendant, and false if a rival has won. A
+/// `change` of the voters also needs the vote to have passed.
+pub(super) fn await_commit(via: &Via, change: &Change, own: &Roster) -> Result<bool> {
+    let (mut held, mut read_at, mut has_won) = (Vec::new(), None, false);
     let until = own.first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
-    loop {
-        let status = status_of(&client)?;
+    let why = format!("no run has committed in epoch {} yet", own.epoch);
+    watch(via, change.target(), &why, |status| {
         let now = (
             status.epoch,
             status.last_run,
-            status.next_epoch.map(|it| it.epoch),
+            status.next_epoch.as_ref().map(|it| it.epoch),
         );
         if read_at.replace(now) != Some(now) {
             // It may be changing over, and erasing the epoch that is read.
@@ -154,16 +121,23 @@ pub(super) fn await_commit(via: &Via, own: &Roster) -> Result<bool> {
                 "Another change has taken the place of epoch {}, so this one goes on from that.",
                 own.epoch
             );
-            return Ok(false);
-        }
-        if held[0].follows(own) && status.last_commit.is_some_and(|it| it.epoch >= own.epoch) {
             return Ok(true);
         }
+        let last = (status.last_commit).filter(|it| held[0].follows(own) && it.epoch >= own.epoch);
+        has_won = last.is_some_and(|it| {
+            !matches!(change, Change::Voters { .. }) || it.voters.epoch >= own.epoch
+        });
         ensure!(
-            status.last_run < Some(until),
+            has_won || last.is_none() || status.last_run < Some(until),
+            "epoch {} is in force, but the vote has not passed: that needs enough of the new voters on the air",
+            own.epoch
+        );
+        ensure!(
+            has_won || status.last_run < Some(until),
             "that station has seen no run commit in epoch {}, so it is not known whether the change is in force. If the station is cut off, repeat the command --via another",
             own.epoch
         );
-        sleep(POLL);
-    }
+        Ok(has_won)
+    })?;
+    Ok(has_won)
 }

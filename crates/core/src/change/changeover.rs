@@ -14,6 +14,9 @@ use crate::{
 /// Comes before an announcement that a fence carries, if that is committed. No layout has this number.
 const COMMITTED: u8 = u8::MAX;
 
+/// Comes before a [follower](Changeover::follower) in the same way.
+const FOLLOWER: u8 = u8::MAX - 1;
+
 /// An announcement that has arrived. Nothing has checked it.
 pub enum Heard {
     /// A fence has delivered it.
@@ -36,6 +39,13 @@ pub struct Changeover {
     pub courier: Option<Courier>,
     /// What a fence's runs carry of the pending epoch. They leave out its first byte until that [is true](COMMITTED).
     blob: Vec<u8>,
+    /// A theft that names the pending epoch as its parent, abridged by that, if the operator has given it one. A fence
+    /// spreads it while it commits the pending epoch, so that the first run of that can commit the theft.
+    pub follower: Option<Vec<u8>>,
+    /// Those that have arrived. They are read once the pending epoch has begun.
+    followers: Vec<Heard>,
+    /// Those that arrived before this one began.
+    early: Vec<Heard>,
     /// The last run that it plays in this epoch, though the next is committed and due.
     stays_through: Option<Run>,
     /// Whether its last run has brought it an epoch that is committed.
@@ -87,6 +97,9 @@ impl Changeover {
             },
             courier,
             blob: Vec::new(),
+            follower: None,
+            followers: Vec::new(),
+            early: Vec::new(),
             stays_through: None,
             was_told: false,
             awaits_epoch: false,
@@ -99,9 +112,15 @@ impl Changeover {
 
     /// Goes on as `next`, in another epoch.
     pub fn succeed(&mut self, next: Changeover) {
-        let dropped_theft = self.dropped_theft;
+        // The operator gives a rover its own again, so that it knows to hand that in.
+        let own = self
+            .follower
+            .take()
+            .filter(|_| self.fleet.index_of(self.id).is_some());
+        self.followers.extend(own.map(Heard::Whole));
         *self = Changeover {
-            dropped_theft,
+            dropped_theft: self.dropped_theft,
+            early: core::mem::take(&mut self.followers),
             ..next
         };
     }
@@ -232,7 +251,9 @@ impl Changeover {
         let (epoch, bytes) = (&pending.epoch, &self.blob[usize::from(!is_committed)..]);
         // The lowest goes first on the air.
         let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
-        node.announce(&[(turn, bytes)]);
+        let follower = (self.follower.as_ref()).map(|it| [&[FOLLOWER], &it[..]].concat());
+        let follower = follower.as_deref().map(|it| (Serial::MAX, it));
+        node.announce(&Vec::from_iter([(turn, bytes)].into_iter().chain(follower)));
         let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
         node.hold_command(Some(Command {
             ends_fence,
@@ -242,7 +263,8 @@ impl Changeover {
             has_keys: pending.has_keys || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
-                || self.is_handed && !courier.is_spread(),
+                || self.is_handed && !courier.is_spread()
+                || follower.is_some(),
         }));
         courier.note_delivery(node.was_delivered(turn, bytes));
     }
@@ -277,13 +299,21 @@ impl Changeover {
             .courier
             .as_mut()
             .and_then(|it| it.take_pieces(may_switch));
-        let whole = is_over.then(|| node.take_announcements());
-        self.was_told |= whole
-            .iter()
-            .flatten()
-            .any(|it| it.first() == Some(&COMMITTED));
-        let whole = whole.into_iter().flatten().map(Heard::Whole);
-        whole.chain(pieces.map(Heard::Pieces)).collect()
+        let whole = is_over
+            .then(|| node.take_announcements())
+            .unwrap_or_default();
+        self.was_told |= whole.iter().any(|it| it.first() == Some(&COMMITTED));
+        let (followers, whole): (Vec<_>, Vec<_>) =
+            (whole.into_iter()).partition(|it| it.first() == Some(&FOLLOWER));
+        if !followers.is_empty() {
+            self.followers =
+                Vec::from_iter(followers.iter().map(|it| Heard::Whole(it[1..].into())));
+        }
+        let heard = whole
+            .into_iter()
+            .map(Heard::Whole)
+            .chain(pieces.map(Heard::Pieces));
+        heard.chain(self.early.drain(..)).collect()
     }
 
     /// Writes what the station says in `slot`: a piece of an announcement, or else the `node`'s frame.

@@ -116,6 +116,7 @@ impl Disk {
         let abridged = abridge(&outlook.announcement, &known);
         let is_unspread = next.as_ref().is_some_and(|it| it.identity.is_unspread());
         let is_caught_up = next.as_ref().is_some_and(|it| it.identity.is_caught_up());
+        let follower = next.as_ref().and_then(|it| it.identity.follower());
         let is_awaited = shared.lock().identity.clone().is_awaited();
         shared.update(|state| {
             state.is_awaited &= is_awaited;
@@ -124,6 +125,7 @@ impl Disk {
                 .await_epoch(state.changes.awaits_epoch() && is_awaited);
             (state.changes.is_handed, state.changes.is_only_vouched) =
                 (is_unspread || is_caught_up, is_caught_up);
+            state.changes.follower = follower;
             state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
             state.changes.hold(outlook.pending, &abridged);
             state.pending = next.as_ref().map(|it| it.identity.clone());

@@ -9,6 +9,7 @@ use quiet_mesh_core::{Courier, Fountain};
 use super::identity::ANNOUNCEMENT;
 use super::{Identity, unsaved};
 use crate::Folder;
+use crate::folder::replace_file;
 
 /// Marks new hardware's epoch, until it has heard that to be in force.
 pub(super) const AWAITED: &str = "awaited";
@@ -22,6 +23,9 @@ pub(super) const CAUGHT_UP: &str = "caught-up";
 /// Marks an epoch that the station was handed, until it has heard that another has it.
 pub(super) const UNSPREAD: &str = "unspread";
 
+/// A pending epoch's [follower](Changeover::follower).
+const FOLLOWER: &str = "follower";
+
 /// Releases up to 0.14.0 had earlier layouts. They began every epoch that had spread, and marked none as committed.
 const FIRST_LAYOUT_TO_CONFIRM: u8 = 7;
 
@@ -31,7 +35,17 @@ pub fn note_in_force(folder: &Folder, epoch: u32) {
     drop(fs::remove_file(folder.epoch(epoch).join(AWAITED)));
 }
 
+/// Gives the station in `folder` the `abridged` announcement of a theft that is to follow its pending `epoch`.
+pub fn hand_follower(folder: &Folder, epoch: u32, abridged: &[u8]) -> std::io::Result<()> {
+    replace_file(&folder.epoch(epoch).join(FOLLOWER), abridged)
+}
+
 impl Identity {
+    /// The last that [`hand_follower`] has given it.
+    pub fn follower(&self) -> Option<Vec<u8>> {
+        fs::read(self.path.join(FOLLOWER)).ok()
+    }
+
     /// The station's part in changes during this epoch.
     pub fn open_changeover(&self, salt: u64) -> Result<Changeover> {
         let timing = self.fleet.timing().clone();

@@ -26,7 +26,7 @@ mod turn;
 pub(crate) mod unsaved;
 mod voters;
 
-pub use courier::note_in_force;
+pub use courier::{hand_follower, note_in_force};
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;

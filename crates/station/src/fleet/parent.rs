@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use quiet_mesh_core::{Catalog, LEAVES, Run, Site, abridge};
 
+use super::Identity;
 use super::announcement::OperatorKey;
-use super::epochs;
 use super::given::Given;
 use super::old_history::OldHistory;
 use super::operator::OperatorFolder;
@@ -95,9 +95,9 @@ impl OperatorFolders {
         Ok(turn)
     }
 
-    /// The epoch that is in force in a `station`'s folder.
-    pub fn parent_at(&self, station: &Folder, catalog: &Catalog) -> Result<Parent> {
-        let identity = epochs::current(station, catalog)?;
+    /// An `epoch` that a `station`'s folder has the keys of.
+    pub fn parent_at(&self, station: &Folder, epoch: u32, catalog: &Catalog) -> Result<Parent> {
+        let identity = Identity::load(&station.epoch(epoch), catalog)?;
         let (announcement, mut roster) = (identity.announcement()?, identity.card.roster);
         let heard = station.names(&roster);
         let name = |id| {
@@ -221,9 +221,11 @@ impl Parent {
     }
 
     /// The bytes that the air carries of a child's `whole` announcement.
-    pub fn abridged_len(&self, whole: &[u8]) -> usize {
-        let known = self.roster.charter().common_text(&self.announcement);
-        abridge(whole, &known).len()
+    pub fn abridged(&self, whole: &[u8]) -> Vec<u8> {
+        abridge(
+            whole,
+            &self.roster.charter().common_text(&self.announcement),
+        )
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {

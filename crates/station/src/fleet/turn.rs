@@ -18,7 +18,7 @@ use crate::{Folder, sync_tree};
 const UNFINISHED: &str = "roster.unfinished";
 
 /// How long a command waits for another.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// No other command makes an epoch in these folders while this is held.
 pub struct Turn(Vec<File>);
