@@ -2,7 +2,7 @@
 
 use std::{fs, thread};
 
-use quiet_mesh_testing::wait_until;
+use quiet_mesh_testing::{eventually, wait_until};
 use serde_json::{Value, json};
 
 use crate::common::process::Process;
@@ -16,10 +16,9 @@ impl Fleet {
     pub fn change_while_playing(&self, next_run: u64, line: &str) -> (Value, u64) {
         let line = format!("fleet {line} {VIA} --json");
         let mut command = Process::start(self.dir(), &line, "change.log");
-        wait_until(|| !self.dir.read("change.log").is_empty());
+        self.await_sight_by(&mut command, "change.log");
         let run = self.play_until(next_run..next_run + 400, |_| {
-            self.await_sight_by(&mut command);
-            command.0.try_wait().unwrap().is_some()
+            self.await_sight_by(&mut command, "change.log")
         });
         let said = self.dir.read("change.log");
         assert!(command.0.wait().unwrap().success(), "{said}");
@@ -27,14 +26,21 @@ impl Fleet {
         (told.find_map(Result::ok).unwrap(), run)
     }
 
-    /// Gives a waiting `command` its turn, if station 0 has no change under way.
-    fn await_sight_by(&self, command: &mut Process) {
-        wait_until(|| {
-            let status = self.status(0);
-            let is_due =
-                status["next_epoch"].is_null() && status["last_commit"]["epoch"] == status["epoch"];
-            !is_due || command.0.try_wait().unwrap().is_some()
-        });
+    /// Returns true once a `command` has ended, or false once its `log` says that it waits for what station 0 has yet to do.
+    fn await_sight_by(&self, command: &mut Process, log: &str) -> bool {
+        eventually(|| {
+            let (status, said) = (self.status(0), self.dir.read(log));
+            let last = said.lines().rfind(|it| it.starts_with("Waiting"));
+            let (next, own) = (&status["next_epoch"]["epoch"], &status["epoch"]);
+            let uncommitted = Some(own).filter(|&it| *it != status["last_commit"]["epoch"]);
+            let reasons = [
+                format!("epoch {next} "),
+                format!("in epoch {} yet", uncommitted.unwrap_or(next)),
+                format!("run {} did not", status["last_run"]),
+            ];
+            let waits = last.is_some_and(|last| reasons.iter().any(|it| last.contains(it)));
+            (command.0.try_wait().unwrap().map(|_| true)).or(waits.then_some(false))
+        })
     }
 }
 
@@ -156,9 +162,9 @@ fn a_theft_is_signed_again_if_a_run_spreads_its_rival_before_it_is_handed_over()
         fleet.play_through(2);
         folder.unlock().unwrap();
         theft.resume();
-        wait_until(|| fleet.dir.read("log").contains("is due with"));
+        wait_until(|| fleet.dir.read("log").contains("passes it on"));
         fleet.play_until(3..12, |run| {
-            fleet.await_sight_by(&mut theft);
+            fleet.await_sight_by(&mut theft, "log");
             fleet.result(0, run)["sum"] == 255 - 8 - 32
         });
         assert!(theft.0.wait().unwrap().success());
@@ -225,13 +231,8 @@ fn a_theft_that_loses_beyond_a_break_is_signed_again() {
     fleet.run("fleet stolen fleet 4 --via fleet/station-7");
     fleet.play(2..=5);
     fleet.run("steer air heal");
-    let run = fleet.play_until(6..30, |run| {
-        // The command has had its look at this run.
-        wait_until(|| {
-            let (status, said) = (fleet.status(0), fleet.dir.read("log"));
-            let is_lost = status["epoch"] == 1 && status["next_epoch"].is_null();
-            !is_lost || said.contains(&format!("since run {run} did not")) || said.contains("error")
-        });
+    let run = fleet.play_until(6..30, |_| {
+        fleet.await_sight_by(&mut loser, "log");
         fleet.status(0)["last_commit"]["epoch"] == 2
     });
     assert!(
