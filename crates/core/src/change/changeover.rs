@@ -299,9 +299,10 @@ impl Changeover {
             .courier
             .as_mut()
             .and_then(|it| it.take_pieces(may_switch));
-        let whole = is_over
-            .then(|| node.take_announcements())
-            .unwrap_or_default();
+        let whole = match is_over {
+            true => node.take_announcements(),
+            false => Vec::new(),
+        };
         self.was_told |= whole.iter().any(|it| it.first() == Some(&COMMITTED));
         let (followers, whole): (Vec<_>, Vec<_>) =
             (whole.into_iter()).partition(|it| it.first() == Some(&FOLLOWER));
