@@ -24,6 +24,8 @@ pub struct RunCost {
     pub slots_per_run: u64,
     pub frame_len: usize,
     pub air_seconds: f64,
+    /// Beside that, and played only after a fault such as a flood.
+    pub retry_seconds: f64,
     /// From one run's start to the next.
     pub cycle_seconds: f64,
     pub fits_period: bool,
@@ -120,7 +122,7 @@ impl RunCost {
         let (class, fence) = (&scenario.class, scenario.fence());
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
         let mut duties = match metered {
-            Some(it) => it.on(&timing, own),
+            Some(it) => it.on(&timing),
             None => Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?)
                 .context("a fence's duties must be metered")?,
         };
@@ -164,6 +166,7 @@ impl RunCost {
             slots_per_run: timing.slots_per_run,
             frame_len: timing.frame_len,
             air_seconds: timing.air_seconds(),
+            retry_seconds: timing.retry_seconds(),
             cycle_seconds: timing.period_ns as f64 / 1e9,
             fits_period: timing.deadline_seconds() <= class.period_s as f64,
             reach,

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use quiet_mesh_core::{Block, FULL_RANGE, PhaseKind, Plan, RadioUse, Timing, insecure_secret};
-use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::Setup;
 use rayon::prelude::*;
 
@@ -53,30 +52,25 @@ impl Metered {
     }
 
     /// The duties of the metered `fleet` on another radio, on which each station uses the same share of each phase.
-    pub fn on(&self, other: &Timing, fleet: &Scenario) -> Vec<Duty> {
+    pub fn on(&self, other: &Timing) -> Vec<Duty> {
         let phases = [&self.timing, other].map(|it| Vec::from_iter(it.phases()));
-        let stretch = |kind, blocks| {
+        let stretch = |kind| {
             let [from_ns, to_ns] = phases.each_ref().map(|phases| {
-                let alike = phases.iter().filter(|it| it.kind == kind);
-                alike.take(blocks).map(|it| it.ns()).sum::<u64>() as f64
+                let alike = phases.iter().filter(|it| it.kind == kind && !it.is_retry);
+                alike.map(|it| it.ns()).sum::<u64>() as f64
             });
             to_ns / from_ns
         };
         let slower = other.planned_seconds() / self.timing.planned_seconds();
         let mut duties = self.duties.clone();
-        for (duty, station) in duties.iter_mut().zip(&fleet.stations) {
+        for duty in &mut duties {
             duty.radio = RadioUse::default();
             for &(kind, used) in &duty.by_phase {
-                let by = stretch(kind, usize::MAX);
-                // Only some radios have a second spread, and a rover that has the proposal sleeps through it.
-                let listening = match kind {
-                    PhaseKind::Spread if station.is_free_rover() => stretch(kind, 1),
-                    _ => by,
-                };
+                let by = stretch(kind);
                 duty.radio += RadioUse {
                     planned: used.planned.mul_f64(by),
                     transmit: used.transmit.mul_f64(by),
-                    listen: used.listen.mul_f64(listening),
+                    listen: used.listen.mul_f64(by),
                     full_power: used.full_power.mul_f64(by),
                 };
             }

@@ -144,8 +144,12 @@ fn run_lines(report: &PlanReport) -> Vec<String> {
             duration(cost.cycle_seconds)
         ),
     };
+    let retries = (cost.retry_seconds > 0.0).then(|| duration(cost.retry_seconds));
+    let retries = retries.map_or(String::new(), |it| {
+        format!(" A flood may add {it} of retries.")
+    });
     vec![format!(
-        "A run {fit}. It is on the air for {air} on the {radio} radio."
+        "A run {fit}. It is on the air for {air} on the {radio} radio.{retries}"
     )]
 }
 

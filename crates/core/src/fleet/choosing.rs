@@ -120,25 +120,27 @@ impl Class {
             left_ms => left_ms.clamp(sync_ms.div_ceil(2), sync_ms),
         };
 
-        // Together these may cost one save's time in air, and must leave room for another epoch's run.
-        let save_ns = save_ms * NS_IN_A_MS;
-        let most_ns = (run_ns(&timetable, save_ms) + save_ns).min(period_ns / 2);
-        let most_invited = self.invited_in(&timetable) + MORE_INVITED_SECONDS;
-        let extras: [&dyn Fn(&mut FenceChoices); 3] = [
-            &|it| it.crosses_twice = wanted.crosses_twice,
-            &|it| it.has_long_rows = true,
-            &|it| it.is_roomy = true,
-        ];
-        for add in extras {
+        // Each of these must leave room for another epoch's run.
+        let (save_ns, most_invited) = (
+            save_ms * NS_IN_A_MS,
+            self.invited_in(&timetable) + MORE_INVITED_SECONDS,
+        );
+        let mut add = |extra: &dyn Fn(&mut FenceChoices), most_ns: u64| {
             let mut more = chosen;
-            add(&mut more);
+            extra(&mut more);
             let fits = |it: &Timetable| {
-                run_ns(it, save_ms) <= most_ns && self.invited_in(it) <= most_invited
+                run_ns(it, save_ms) <= most_ns.min(period_ns / 2)
+                    && self.invited_in(it) <= most_invited
             };
             if let Some(longer) = Timetable::new(shape, self.load(more)).filter(fits) {
                 (chosen, timetable) = (more, longer);
             }
-        }
+            run_ns(&timetable, save_ms)
+        };
+        // Retries shorten the air. The others may together lengthen it by one save's time.
+        let most_ns = add(&|it| it.crosses_twice = wanted.crosses_twice, u64::MAX) + save_ns;
+        add(&|it| it.has_long_rows = true, most_ns);
+        add(&|it| it.is_roomy = true, most_ns);
         // So may the beacon.
         let spare_ns = save_ns.min(period_ns.saturating_sub(run_ns(&timetable, save_ms)));
         (chosen.beacon_slots, chosen.beacon_len) = timetable.fullest_beacon(spare_ns);

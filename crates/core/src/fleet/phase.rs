@@ -23,6 +23,9 @@ pub struct Phase {
     pub frame_len: usize,
     /// One slot's length.
     pub slot_ns: u64,
+    /// Whether it is played only where fixed stations have seen a fault, such as a flood.
+    #[serde(default)]
+    pub is_retry: bool,
 }
 
 impl Phase {
@@ -57,6 +60,8 @@ pub struct Block {
     /// The roll call at which a fixed station [pledges](crate::Timing::pledge) this block.
     /// Its radio plays it as pledged, whatever has become of the station since.
     pub pledged_at: Option<u64>,
+    /// As its [phase](Phase::is_retry) is.
+    pub is_retry: bool,
 }
 
 impl Block {
@@ -93,6 +98,7 @@ impl Phases {
             block_slots: block.slots,
             frame_len: block.frame_len,
             slot_ns: block.slot_ns,
+            is_retry: block.is_retry,
         })
     }
 
@@ -118,6 +124,7 @@ impl From<Vec<Phase>> for Phases {
                 frame_len: phase.frame_len,
                 slot_ns: phase.slot_ns,
                 pledged_at: None,
+                is_retry: phase.is_retry,
             };
             let pledge = 0..0;
             blocks.push(Placed {

@@ -47,7 +47,7 @@ pub struct FenceChoices {
 impl Choices {
     /// A release that changes these fields, or the run that they expand to, takes the next. The choices
     /// of any other are dropped unread, and made again for the same period.
-    pub const REVISION: u8 = 1;
+    pub const REVISION: u8 = 2;
 }
 
 impl Stated {

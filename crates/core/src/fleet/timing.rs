@@ -96,6 +96,7 @@ impl Timing {
                     block_slots,
                     frame_len,
                     slot_ns,
+                    is_retry: it.is_retry,
                 }
             },
         ));
@@ -179,6 +180,7 @@ impl Timing {
             block_slots: self.block_slots,
             frame_len: self.frame_len,
             slot_ns: self.slot_ns,
+            is_retry: false,
         });
         self.timetable.iter().flat_map(Phases::iter).chain(gossip)
     }
@@ -208,6 +210,7 @@ impl Timing {
                 frame_len: self.frame_len,
                 slot_ns: self.slot_ns,
                 pledged_at: None,
+                is_retry: false,
             },
         }
     }
@@ -313,15 +316,27 @@ impl Timing {
         self.window().map_or(0, ns) as f64 / 1e9
     }
 
-    /// The time in a run in which any station may transmit, beside any window for reports.
+    /// The time in a run in which any station may transmit, beside the retries and any window for reports.
     pub fn air_seconds(&self) -> f64 {
         self.planned_seconds() - self.window_seconds()
     }
 
-    /// The two together.
+    /// That and the window.
     pub fn planned_seconds(&self) -> f64 {
-        let on_air = self.phases().filter(|it| it.kind != PhaseKind::Silence);
-        on_air.map(|phase| phase.ns()).sum::<u64>() as f64 / 1e9
+        self.seconds_of(|it| it.kind != PhaseKind::Silence && !it.is_retry)
+    }
+
+    /// The time in which fixed stations transmit only if they have seen a fault, such as a flood.
+    pub fn retry_seconds(&self) -> f64 {
+        self.seconds_of(|it| it.is_retry)
+    }
+
+    fn seconds_of(&self, is_meant: fn(&Phase) -> bool) -> f64 {
+        self.phases()
+            .filter(is_meant)
+            .map(|it| it.ns())
+            .sum::<u64>() as f64
+            / 1e9
     }
 
     /// The time that a rover gets for a save.

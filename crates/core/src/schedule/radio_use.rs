@@ -8,7 +8,7 @@ use crate::{Block, PhaseKind, Plan};
 /// What plans ask of their radios.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RadioUse {
-    /// All the air time that the plans cover, which leaves out the silences.
+    /// All the air time that the plans cover, which leaves out the silences and the retries.
     pub planned: Duration,
     /// That with the transmitter on.
     pub transmit: Duration,
@@ -25,7 +25,9 @@ impl RadioUse {
         let time = |slots: u64| Duration::from_nanos(slots * block.slot_ns);
         let transmit = time(ones(&plan.transmit));
         RadioUse {
-            planned: time(block.slots * u64::from(block.kind != PhaseKind::Silence)),
+            planned: time(
+                block.slots * u64::from(block.kind != PhaseKind::Silence && !block.is_retry),
+            ),
             transmit,
             listen: time(ones(&plan.listen)),
             full_power: match plan.ranges.is_empty() {

@@ -24,6 +24,9 @@ struct Options {
     rovers: usize,
     #[arg(long, default_value_t = 30.0)]
     km: f64,
+    /// Side canyons.
+    #[arg(long, default_value_t = 0)]
+    branches: usize,
     /// The relays' own range, in metres.
     #[arg(long)]
     reach: Option<f64>,
@@ -109,7 +112,7 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
         length_m: options.km * 1e3,
         winding: !matches!(options.ground, Ground::Straight | Ground::Hairpins),
         hairpins: options.ground == Ground::Hairpins,
-        branches: (options.ground == Ground::Junction).into(),
+        branches: options.branches + usize::from(options.ground == Ground::Junction),
         floor_m: if options.ground == Ground::Wide {
             300.0
         } else {
@@ -138,12 +141,13 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
 fn print_phases(timing: &Timing) {
     let mut kinds = BTreeMap::<_, (u64, usize, u64)>::new();
     for phase in timing.phases() {
-        let (slots, len, ns) = kinds.entry(phase.kind).or_default();
+        let (slots, len, ns) = kinds.entry((phase.is_retry, phase.kind)).or_default();
         (*slots, *len, *ns) = (*slots + phase.slots(), phase.frame_len, *ns + phase.ns());
     }
     println!(" slots  frame       ms");
-    for (kind, (slots, len, ns)) in kinds {
-        println!("{slots:>6} {len:>6} {:>8.1}  {kind:?}", ns as f64 / 1e6);
+    for ((is_retry, kind), (slots, len, ns)) in kinds {
+        let (ms, retry) = (ns as f64 / 1e6, if is_retry { " (retry)" } else { "" });
+        println!("{slots:>6} {len:>6} {ms:>8.1}  {kind:?}{retry}");
     }
 }
 
@@ -207,6 +211,12 @@ fn main() -> Result<()> {
         mean_ms(|it| it.transmit_s),
         mean_ms(|it| it.listen_s),
         samples.iter().filter(|it| it.commits == 0).count(),
+    );
+    println!(
+        "  a relay is on the air for {:.0} ms; {} runs used the retries, of {} s",
+        mean_ms(|it| it.relay_s),
+        samples.iter().filter(|it| it.has_retried).count(),
+        span(Timing::retry_seconds),
     );
     Ok(())
 }

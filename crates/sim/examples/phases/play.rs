@@ -32,12 +32,21 @@ pub struct Sample {
     pub transmit_s: f64,
     pub listen_s: f64,
     radios: RadioUse,
+    /// A relay's mean, of sending and listening.
+    pub relay_s: f64,
+    /// Whether anyone transmitted in a retry.
+    pub has_retried: bool,
 }
 
 impl Probe for Sample {
     fn plans(&mut self, block: Block<'_>) {
-        for (plan, _) in block.plans.iter().zip(block.in_fence).filter(|it| !it.1) {
-            self.radios += RadioUse::of(plan, &block.layout);
+        for (plan, &is_relay) in block.plans.iter().zip(block.in_fence) {
+            let used = RadioUse::of(plan, &block.layout);
+            self.has_retried |= block.layout.is_retry && !used.transmit.is_zero();
+            match is_relay {
+                true => self.relay_s += (used.transmit + used.listen).as_secs_f64(),
+                false => self.radios += used,
+            }
         }
     }
 
@@ -121,6 +130,12 @@ pub fn play(
             .collect();
         (sample.name, sample.up) = ((seed, run), up.len());
         sample.transmit_s = sample.radios.transmit.as_secs_f64() / up.len() as f64;
+        let relays = fleet
+            .fence()
+            .into_iter()
+            .flat_map(|it| &it.fence().stations);
+        let lasted = relays.filter(|relay| failures.iter().all(|it| *it != (relay.id, 0)));
+        sample.relay_s /= lasted.count() as f64;
         sample.listen_s = sample.radios.listen.as_secs_f64() / up.len() as f64;
         for &(id, _) in &failures {
             match sim.power(id) {

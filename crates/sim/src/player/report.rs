@@ -130,6 +130,7 @@ impl PlayReport {
         let figures = [
             ("schedule", json!(scenario.class.schedule)),
             ("frame_bytes", json!(timing.frame_len)),
+            ("retry_seconds", json!(timing.retry_seconds())),
             ("deadline_seconds", json!(timing.deadline_seconds())),
             ("window_seconds", json!(timing.window_seconds())),
             ("listen_share", json!(rovers.share(rovers.listen))),

@@ -106,7 +106,8 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
             "{radio}: {}",
             timing.air_seconds()
         );
-        assert!((timing.deadline_seconds() - timing.air_seconds() - 3.0).abs() < 1e-9);
+        let silent_s = timing.deadline_seconds() - timing.air_seconds() - timing.retry_seconds();
+        assert!((silent_s - 3.0).abs() < 1e-9);
     }
 }
 
@@ -493,5 +494,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "cf47251dd89446e2");
+    assert_eq!(&frames.finalize().to_hex()[..16], "f088767889d968ea");
 }

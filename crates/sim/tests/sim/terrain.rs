@@ -174,8 +174,7 @@ fn nor_does_one_in_the_gather() {
 }
 
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_in_the_gather_of_every_floor() {
+fn nor_in_the_gather_of_a_longer_floor() {
     let scenario = canyon(600, 10_500.0, 1);
     each_counts(99, &floods_on(scenario, PhaseKind::Gather));
 }
@@ -220,14 +219,13 @@ fn a_flood_costs_no_rover_where_powers_add() {
 }
 
 #[test]
-fn second_crossings_cost_no_more_air_than_a_save_takes() {
-    let mut class = canyon(60, 7_500.0, 1).class;
+fn retries_shorten_the_air_of_a_slow_radio_too() {
+    let mut class = canyon(600, 7_500.0, 1).class;
     class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
-    let crosses_twice = [500, 10_000].map(|save_ms| {
-        class.save_ms = save_ms;
-        class.timetable().unwrap().load().crosses_twice
-    });
-    assert_eq!(crosses_twice, [false, true]);
+    let with = Timing::of(&class);
+    class.period_s = with.deadline_seconds() as u64 + 1;
+    let without = Timing::of(&class);
+    assert!(without.retry_seconds() == 0.0 && with.air_seconds() < without.air_seconds());
 }
 
 fn floods_before(phase: PhaseKind) {

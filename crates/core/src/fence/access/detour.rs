@@ -44,7 +44,7 @@ pub(super) fn detour(
     least_pace: usize,
 ) -> Option<u64> {
     let shore_m = SHORE * layout.fence().design.reach_m;
-    let gap = widest_gap(layout, station, down, shore_m)?;
+    let gap = widest_gap(layout, station, down)?;
     let is_up = |it: &Index| !down.contains(it);
     let is_ashore = |&it: &Index| gap.iter().any(|&at| layout.apart_m(it, at) < shore_m);
     let stations = 0..layout.shape().stations as Index;
@@ -239,9 +239,10 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
     }
 }
 
-/// Of the gaps that are within `near_m` of `station`.
-fn widest_gap(layout: &Layout, station: Index, down: &[Index], near_m: f64) -> Option<Vec<Index>> {
+/// Of the gaps on whose shores `station` stands.
+pub(super) fn widest_gap(layout: &Layout, station: Index, down: &[Index]) -> Option<Vec<Index>> {
     let design = layout.fence().design;
+    let near_m = SHORE * design.reach_m;
     let mut left = Vec::from_iter(
         down.iter()
             .copied()

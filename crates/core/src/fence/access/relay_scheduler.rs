@@ -4,11 +4,11 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::detour::detour;
+use super::detour::{detour, widest_gap};
 use super::loans::{Loan, Loans, likely_callers};
 use super::{Act, Borrowed, CellDraws, RollCall};
 use crate::Slot;
-use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, POOLERS, Stage, Timetable};
+use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, PoolTurn, Stage, Timetable};
 use crate::fence::{Answer, Caller, Cell, Index, LinkEstimates, Opening, Step};
 
 /// A call request and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -61,6 +61,10 @@ pub struct RelayScheduler {
     turns: u64,
     acceptor: Option<Appointment>,
     is_proposer: bool,
+    /// Whether it plays the blocks of a retry.
+    pub(crate) retries: bool,
+    /// Whether it may hear an acceptor.
+    is_central: bool,
 }
 
 /// All that rests on the roll call.
@@ -94,6 +98,8 @@ impl RelayScheduler {
             turns: layout.turns(station),
             acceptor: None,
             is_proposer: false,
+            retries: false,
+            is_central: true,
             layout,
             station,
             salt,
@@ -378,7 +384,16 @@ impl RelayScheduler {
     }
 
     /// Makes up for those that are down: before the naming, and again once that has told it the `acceptors`.
-    pub fn take_turns(&mut self, timetable: &Timetable, acceptors: &[Option<Index>]) {
+    /// It has just heard the `speakers`.
+    pub fn take_turns(
+        &mut self,
+        timetable: &Timetable,
+        acceptors: &[Option<Index>],
+        speakers: &[Index],
+    ) {
+        let links = self.layout.links(self.station);
+        self.is_central =
+            acceptors.is_empty() || acceptors.iter().flatten().any(|it| links.contains(it));
         if self.roll_call.is_outnumbered() {
             return;
         }
@@ -390,7 +405,12 @@ impl RelayScheduler {
             false => usize::MAX,
         };
         let detour = detour(&self.layout, self.station, root, &down, least_pace);
-        self.turns = detour.unwrap_or_else(|| self.roll_call.turns());
+        self.turns = detour.unwrap_or_else(|| self.roll_call.turns(speakers));
+    }
+
+    /// Whether a stretch of listeners near it is down.
+    pub(crate) fn is_beside_a_gap(&self) -> bool {
+        widest_gap(&self.layout, self.station, &self.roll_call.down()).is_some()
     }
 
     /// Takes the outcome of the naming.
@@ -439,7 +459,7 @@ impl RelayScheduler {
         let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
         // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.
         let with_round = |offset: usize, slots: usize, is_inward: bool| {
-            let round = timetable.middle_round(slots);
+            let round = timetable.middle_round(block, slots);
             let since = offset - round.len() * usize::from(offset >= round.end);
             match round.contains(&offset) {
                 true => in_heartbeat(offset - round.start),
@@ -455,6 +475,11 @@ impl RelayScheduler {
             let has_call_slot = |it| layout.call_slot(it) == Some(offset % shape.call_slots);
             match block.stage {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
+                Stage::Launch if self.is_proposer => Act::Frame(top),
+                Stage::Launch if self.is_central => Act::Listen,
+                Stage::Launch => Act::Sleep,
+                Stage::Watch if block.is_retry && !self.retries && self.is_central => Act::Listen,
+                _ if block.is_retry && !self.retries => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),
@@ -499,11 +524,21 @@ impl RelayScheduler {
                     (_, None) if self.link_estimates.is_fix_elsewhere => Act::Sleep,
                     (_, None) => self.covers[offset % cells.len()].map_or(Act::Sleep, Act::Noise),
                 },
-                Stage::Pool => as_acceptor(&|it| it.place_among_live == offset % POOLERS),
+                Stage::Pool => as_acceptor(&|it| {
+                    block.pool_turn(offset).is_some_and(|turn| match turn {
+                        PoolTurn::Asks(place) | PoolTurn::Answers(place) => {
+                            it.place_among_live == place
+                        }
+                        PoolTurn::Brings(place) => it.places >> place & 1 == 1,
+                    })
+                }),
                 Stage::Offers | Stage::Locks => {
                     as_acceptor(&|it| it.places >> (offset % ACCEPTORS) & 1 == 1)
                 }
-                Stage::Launch => or_listen(self.is_proposer.then_some(top)),
+                // They go the way of the crossing that they are for.
+                Stage::RetryRequests => or_listen(
+                    has_turn(if block.nth == 0 { !offset } else { offset }).then_some(top),
+                ),
                 // A guard may have no turn before the waves have passed it, so each station first has a slot.
                 Stage::VoterEntries | Stage::Count => {
                     match offset.checked_sub(shape.heartbeat_slots) {

@@ -242,8 +242,8 @@ impl RollCall {
     }
 
     /// Takes those to be down that were up, and have not been `heard_of` in the watch, unless it has itself
-    /// `heard` too few to judge.
-    pub fn miss_the_flooded(&mut self, heard_of: &[Index], heard: usize) {
+    /// `heard` too few to judge. Returns whether there are any.
+    pub fn miss_the_flooded(&mut self, heard_of: &[Index], heard: usize) -> bool {
         let is_listener = |it: &Index| self.layout.colour(*it).is_some();
         let listeners = self
             .layout
@@ -254,9 +254,11 @@ impl RollCall {
         let were_up = listeners.filter(|it| self.absences.get(it) == Some(&0));
         let (up, mut silent): (Vec<Index>, _) = were_up.partition(|it| heard_of.contains(it));
         silent.retain(|&it| self.is_in_earshot(it));
-        if silent.len().min(heard) >= FEWEST_FLOODED && 3 * heard > 2 * up.len() {
+        let is_flood = silent.len().min(heard) >= FEWEST_FLOODED && 3 * heard > 2 * up.len();
+        if is_flood {
             (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
         }
+        is_flood
     }
 
     fn is_in_earshot(&self, other: Index) -> bool {
@@ -290,24 +292,19 @@ impl RollCall {
         4 * up < self.absences.len()
     }
 
-    /// Its turns in the waves, with those that it takes over.
-    pub(super) fn turns(&self) -> u64 {
-        let own = self.layout.turns(self.station);
-        (self.bequeathers()).fold(own, |turns, it| turns | self.layout.turns(it))
-    }
-
-    /// Those that are down, and that no station which is up stands in for better than this one.
-    fn bequeathers(&self) -> impl Iterator<Item = Index> {
-        let others = |is_up| {
-            (self.absences.iter())
-                .filter(move |&(_, &absences)| (absences == 0) == is_up)
-                .map(|(&station, _)| station)
+    /// Its turns in the waves, with those of any that are down and that no other stands in for better. The
+    /// `speakers` that it has just heard are up, whatever was said of them.
+    pub(super) fn turns(&self, speakers: &[Index]) -> u64 {
+        let (layout, own) = (&self.layout, self.station);
+        let is_up = |it: &Index| self.absences.get(it) == Some(&0) || speakers.contains(it);
+        let known = self.absences.keys().chain(speakers);
+        let (up, down): (Vec<Index>, Vec<Index>) = known.partition(|it| is_up(it));
+        let inherits = |&down: &Index| {
+            let claim = |it| (layout.unlikeness_m(down, it) as u64, it);
+            layout.apart_m(down, own) < layout.fence().design.reach_m
+                && up.iter().all(|&it| claim(it) >= claim(own))
         };
-        others(false).filter(move |&down| {
-            let claim = |it| (self.layout.unlikeness_m(down, it) as u64, it);
-            let is_near =
-                self.layout.apart_m(down, self.station) < self.layout.fence().design.reach_m;
-            is_near && others(true).all(|it| claim(it) >= claim(self.station))
-        })
+        (down.into_iter().filter(inherits))
+            .fold(layout.turns(own), |turns, it| turns | layout.turns(it))
     }
 }

@@ -155,6 +155,24 @@ impl Frame for Piece {
     }
 }
 
+/// Whether the sender has seen a fault, or has heard of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RetryRequest(pub bool);
+
+impl Frame for RetryRequest {
+    fn bits(_: &Format) -> u32 {
+        1
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.0.into(), 1);
+    }
+
+    fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        bits.take_flag().map(RetryRequest)
+    }
+}
+
 frame_without_fields! {
     /// Says that a quorum has voted for the proposal that it is sealed for.
     Decision

@@ -26,7 +26,9 @@ pub use cell::Borrowed;
 pub(crate) use cell::{
     Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
 };
-pub(crate) use crossings::{Cargo, Decision, Delivery, Gathered, Lacked, Piece, TextId, row_room};
+pub(crate) use crossings::{
+    Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, TextId, row_room,
+};
 pub use format::ACCEPTORS;
 pub(crate) use format::{Format, PASSES};
 pub(crate) use frame::{Frame, Incoming, Outgoing};

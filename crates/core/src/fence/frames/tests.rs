@@ -379,9 +379,10 @@ fn call_requests_and_invitations() {
 }
 
 #[test]
-fn frames_that_are_only_a_sign() {
+fn frames_that_are_a_sign_and_at_most_a_bit() {
     pin(Acknowledgement, "");
     pin(Decision, "");
+    pin(RetryRequest(true), "01");
     assert_eq!(
         Incoming::new(&FORMAT, &[0; 2]).err(),
         Some(Malformed::Truncated)

@@ -8,7 +8,7 @@ use super::beacon;
 use super::law::Law;
 use super::load::{ANNOUNCEMENT_LEN, Load};
 use super::shape::Shape;
-use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, SLOTS_A_HOP, Sizing};
+use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, SLOTS_A_HOP, Sizing, SpreadSize};
 use super::stage::{Block, Stage};
 use super::waves::CYCLE;
 use crate::fence::ROLL;
@@ -68,7 +68,7 @@ impl Timetable {
             contests: sizing.contests(),
             budget,
             // A third more, since frames are lost.
-            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots) * 4 / 3,
+            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots[1]) * 4 / 3,
             blocks: Vec::new(),
             window: None,
         };
@@ -77,7 +77,7 @@ impl Timetable {
         it.take_entries();
         it.gather();
         it.choose_proposal(spread.pieces);
-        it.cross::<frames::Piece>(Stage::Spread, spread.slots, spread.slots);
+        it.spread(spread);
         it.silence();
         it.push::<frames::Count>(Stage::Count, sizing.tally_slots(it.format.pages()));
         it.push::<frames::Decision>(Stage::Decision, sizing.decision_slots());
@@ -111,12 +111,30 @@ impl Timetable {
         self.push::<frames::CellBlob>(Stage::Blobs, self.budget.blobs);
     }
 
+    /// With time for a retry, a quick play goes first. Otherwise the one play must do for any fault.
     fn gather(&mut self) {
-        self.watch();
-        let slots = self.sizing.tally_slots(VOTER_ENTRIES * self.format.pages());
-        self.push::<frames::VoterEntries>(Stage::VoterEntries, slots);
-        self.cross::<frames::Gathered>(Stage::Gather, self.budget.gather, self.budget.rows);
-        self.push::<frames::Gathered>(Stage::Pool, self.budget.pool);
+        let (sizing, budget, bitmaps) = (
+            self.sizing,
+            self.budget,
+            VOTER_ENTRIES * self.format.pages(),
+        );
+        if self.load().crosses_twice {
+            self.push::<frames::VoterEntries>(
+                Stage::VoterEntries,
+                sizing.quick_tally_slots(bitmaps),
+            );
+            self.push::<frames::Gathered>(Stage::Gather, budget.gather[0]);
+        }
+        self.watch(true);
+        self.retry(|it| {
+            it.push::<frames::VoterEntries>(Stage::VoterEntries, sizing.tally_slots(bitmaps));
+            it.push::<frames::Gathered>(Stage::Gather, budget.gather[1]);
+        });
+        // A flood may have taken the root in the retry's time.
+        if self.load().crosses_twice {
+            self.watch(false);
+        }
+        self.push::<frames::Gathered>(Stage::Pool, budget.pool);
     }
 
     /// A proposer that dies before the second offers is replaced in them. One that dies later has launched once.
@@ -125,7 +143,15 @@ impl Timetable {
         self.push::<frames::Piece>(Stage::Launch, pieces);
         self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
         self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
-        self.push::<frames::Piece>(Stage::Launch, pieces);
+        self.retry(|it| it.push::<frames::Piece>(Stage::Launch, pieces));
+    }
+
+    fn spread(&mut self, size: SpreadSize) {
+        if self.load().crosses_twice {
+            self.push::<frames::Piece>(Stage::Spread, size.slots[0]);
+            self.watch(true);
+        }
+        self.retry(|it| it.push::<frames::Piece>(Stage::Spread, size.slots[1]));
     }
 
     fn open_cells(&mut self) {
@@ -138,20 +164,21 @@ impl Timetable {
         self.push::<frames::Invitation>(Stage::Invitations, REPEATS * shape.echo_slots);
     }
 
-    /// In one block each station says whom it has heard, and in the next who is down.
-    fn watch(&mut self) {
+    /// In one block each station says whom it has heard, and in the last who is down.
+    fn watch(&mut self, has_requests: bool) {
         let round = self.sizing.shape.heartbeat_slots;
         self.push::<frames::Heard>(Stage::Watch, round);
-        self.push::<frames::Down>(Stage::Watch, 2 * round);
+        if has_requests && self.load().crosses_twice {
+            self.push::<frames::RetryRequest>(Stage::RetryRequests, self.sizing.flood());
+        }
+        self.retry(|it| it.push::<frames::Down>(Stage::Watch, 2 * round));
     }
 
-    /// A crossing. On a long fence it is played again after a watch.
-    fn cross<F: Frame>(&mut self, stage: Stage, slots: usize, slots_again: usize) {
-        self.push::<F>(stage, slots);
-        if self.load().crosses_twice {
-            self.watch();
-            self.push::<F>(stage, slots_again);
-        }
+    /// Pushes blocks that are played only on request, if a quick play has gone before.
+    fn retry(&mut self, push: impl FnOnce(&mut Self)) {
+        let (first, is_retry) = (self.blocks.len(), self.load().crosses_twice);
+        push(self);
+        (self.blocks[first..].iter_mut()).for_each(|it| it.is_retry = is_retry);
     }
 
     /// A station that was away changes over in the second silence, and so takes part in this run.
@@ -189,6 +216,7 @@ impl Timetable {
             slots,
             body_len,
             ns: with_pause(slots) * radio.slot_ns(stage.frame_len(body_len)),
+            is_retry: false,
         });
     }
 
@@ -210,6 +238,7 @@ impl Timetable {
         beacon::is_sound(self.sizing.shape, self.load(), size).then(|| self.begin_with(size))?;
         for it in &blocks[self.blocks.len()..] {
             self.push_block(it.stage, it.slots, it.body_len);
+            self.blocks[it.index].is_retry = it.is_retry;
         }
         Some(self)
     }
@@ -266,9 +295,11 @@ impl Timetable {
 
     /// Those of so many `slots` of waves that go to a round in which each station has its own. It takes
     /// the cycle that one word has to spare for a flood.
-    pub(crate) fn middle_round(&self, slots: usize) -> Range<usize> {
+    pub(crate) fn middle_round(&self, block: &Block, slots: usize) -> Range<usize> {
         let round = self.sizing.shape.heartbeat_slots;
-        let round = round * usize::from(self.load().crosses_twice && round <= CYCLE);
+        let has_cycle =
+            self.load().crosses_twice && (block.stage != Stage::VoterEntries || block.is_retry);
+        let round = round * usize::from(has_cycle && round <= CYCLE);
         (slots - round) / 2..(slots + round) / 2
     }
 
@@ -282,6 +313,12 @@ impl Timetable {
         len.div_ceil(ANNOUNCEMENT_LEN / 2) as Run
     }
 
+    /// The first block of a `stage`.
+    pub(crate) fn first(&self, stage: Stage) -> &Block {
+        let block = self.blocks.iter().find(|it| it.stage == stage);
+        block.expect("a stage of every run")
+    }
+
     /// The index of the last block of a `stage`.
     pub(crate) fn last(&self, stage: Stage) -> usize {
         let index = self.blocks.iter().rposition(|it| it.stage == stage);
@@ -291,12 +328,6 @@ impl Timetable {
     /// The pieces that every proposal is padded to.
     pub(crate) fn text_pieces(&self) -> usize {
         self.blocks[self.last(Stage::Launch)].slots
-    }
-
-    /// The slots of all blocks of a `stage`.
-    pub(crate) fn slots(&self, stage: Stage) -> usize {
-        let blocks = self.blocks.iter().filter(|it| it.stage == stage);
-        blocks.map(|it| it.slots).sum()
     }
 
     pub(crate) fn budget(&self) -> Budget {
@@ -323,12 +354,13 @@ impl Timetable {
         self.sizing.load.rovers * steps.min(frames) / frames
     }
 
-    /// Whether rows have had their time by this slot of the gather, so many `reaches` from the root.
-    pub(crate) fn rows_have_passed(&self, offset: usize, reaches: f64) -> bool {
-        offset + (SLOTS_A_HOP as f64 * reaches) as usize >= self.budget.rows
+    /// Whether rows have had their time by this slot of a `block` of the gather, so many `reaches` from the root.
+    pub(crate) fn rows_have_passed(&self, block: &Block, offset: usize, reaches: f64) -> bool {
+        let rows = self.budget.rows[usize::from(block.index == self.last(Stage::Gather))];
+        offset + (SLOTS_A_HOP as f64 * reaches) as usize >= rows
     }
 
-    /// The run without its silences.
+    /// The run without its silences, and with its retries.
     pub fn air_ns(&self) -> u64 {
         let blocks = self.blocks.iter().filter(|it| it.stage != Stage::Silence);
         blocks.map(|it| it.ns).sum()

@@ -265,6 +265,12 @@ impl Layout {
         (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
     }
 
+    /// What a link adds to a way. One across the neck of a bend counts as the way round, which can carry a load.
+    pub(crate) fn hop_m(&self, a: Index, b: Index) -> f64 {
+        let [depth_a, depth_b] = [a, b].map(|it| self.slotting().depths_m[usize::from(it)]);
+        self.apart_m(a, b).max((depth_a - depth_b).abs())
+    }
+
     /// From the centre to the furthest station.
     pub(crate) fn depth_m(&self) -> f64 {
         self.slotting().depths_m.iter().copied().fold(1.0, f64::max)

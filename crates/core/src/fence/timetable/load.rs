@@ -32,9 +32,9 @@ pub struct Load {
     /// Whether every reservation has its own turns in the blobs, and sends in them whatever it has. With no
     /// callers a post hears each rover, so a grant would show who has an order, or that a run was lost.
     pub shares_blobs: bool,
-    /// Whether the gather and the spread are each played again, after a watch. A flood that
-    /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
-    /// stations share a slot of the watch.
+    /// Whether the gather and the spread each have a quick play, and a [retry](super::Block::is_retry) after a
+    /// watch. A flood that breaks the first has a detour in the second. None can part a fence so short that no
+    /// two of its stations share a slot of the watch.
     pub crosses_twice: bool,
     /// Whether a long state and an announcement, which seldom meet, have time side by side.
     pub is_roomy: bool,

@@ -2,15 +2,13 @@
 
 use super::law::Law;
 use super::load::{ANNOUNCEMENT_LEN, LEAST_CROWD, Load};
+use super::pool::POOL_SLOTS;
 use super::shape::Shape;
-use super::waves::CYCLE;
+use super::waves::{BEST_PACE, CYCLE};
 use crate::fence::frames::{Gathered, Piece, RowList, row_room};
 use crate::quorum_of;
 use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-
-/// The first of the acceptors pool their rows, so that they have one draft.
-pub(crate) const POOLERS: usize = 5;
 
 /// The rounds of a contest between two echoes.
 const ROUNDS: usize = 16;
@@ -35,6 +33,12 @@ pub(super) const SLOTS_A_HOP: usize = 2;
 const SLOTS_A_FRAME: f64 = 4.5;
 const SPARE_SLOTS: usize = 24;
 
+/// The share of the waves' pace that a quick play counts on, with a tenth of the frames lost. Inward there is
+/// no coding, and both sides share the root's ear.
+const OUTWARD_SHARE: f64 = 0.9;
+const INWARD_SHARE: f64 = 0.67;
+const QUICK_SPARE_SLOTS: usize = 16;
+
 /// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
 /// a stolen relay could tell it from a near one.
 pub(super) const DUE_SLOTS_A_HOP: f64 = 3.0;
@@ -43,7 +47,7 @@ pub(super) const DUE_SLOTS_A_FRAME: usize = 3;
 /// With a longer turnaround, relays send much again before they can know that a neighbour has sent it.
 const QUICK_SLOTS: usize = 12;
 
-/// The root misses about one row in a hundred. The pool has five rounds for so many frames of them.
+/// The root misses about one row in a hundred. The pool has one set of turns for so many frames of them.
 const FRAMES_A_POOL: usize = 128;
 
 /// From one of a station's turns in the waves to its next.
@@ -78,19 +82,22 @@ pub(crate) struct Budget {
     pub(super) frames: usize,
     /// The slots of each block, and those of the gather in which rows go first.
     pub(super) blobs: usize,
-    pub(super) rows: usize,
-    /// Those of its first play in which a relay's snapshot is repeated near the root, and in which it may go at all.
+    /// Two are for the quick play and the full one.
+    pub(super) rows: [usize; 2],
+    /// Those of its full play in which a relay's snapshot is repeated near the root, and in which it may go at all.
     pub fetch: [usize; 2],
-    pub(super) gather: usize,
+    pub(super) gather: [usize; 2],
     pub(super) pool: usize,
     pub(super) delivery: usize,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct SpreadSize {
     pub piece_len: usize,
     /// Those of every proposal, and so the slots of a launch.
     pub pieces: usize,
-    pub slots: usize,
+    /// Of the quick play, and of the full one.
+    pub slots: [usize; 2],
 }
 
 /// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
@@ -134,21 +141,27 @@ impl Sizing {
         self.flood() - SLOTS_A_TURN / 2
     }
 
-    /// One word needs no detour, but only a cycle in which the guard beside a flood has a turn.
+    /// One word needs no detour, but only a round in which the guard beside a flood has a turn.
     pub fn decision_slots(&self) -> usize {
-        self.flood() + CYCLE * usize::from(self.load.crosses_twice)
+        self.flood() + self.shape.heartbeat_slots.min(CYCLE) * usize::from(self.load.crosses_twice)
     }
 
     /// Each station has a slot of its own, and then so many `bitmaps` cross the fence as one word does.
     pub fn tally_slots(&self, bitmaps: usize) -> usize {
+        self.quick_tally_slots(bitmaps) + self.decision_slots() - self.flood()
+    }
+
+    /// The same with no time to pass a flood.
+    pub fn quick_tally_slots(&self, bitmaps: usize) -> usize {
         let more = SLOTS_A_FRAME * (bitmaps - 1) as f64;
-        self.shape.heartbeat_slots + self.decision_slots() + more as usize
+        self.shape.heartbeat_slots + self.flood() + more as usize
     }
 
     /// The quickest bodies for blobs, and for the proposal.
     pub fn body_lens(&self) -> Option<[usize; 2]> {
-        let blobs = |it: Budget| it.blobs + it.gather + it.pool + it.delivery;
-        let spread = |it: SpreadSize| 2 * it.pieces + it.slots;
+        let play = usize::from(!self.load.crosses_twice);
+        let blobs = |it: Budget| it.blobs + it.gather[play] + it.pool + it.delivery;
+        let spread = |it: SpreadSize| (1 + play) * it.pieces + it.slots[play];
         Some([
             self.quickest(|len| self.budget_with(len).map(blobs))?,
             self.quickest(|len| self.spread_with(len).map(spread))?,
@@ -156,7 +169,7 @@ impl Sizing {
     }
 
     /// The slots in which one word finds a way round any hop that fails.
-    fn flood(&self) -> usize {
+    pub fn flood(&self) -> usize {
         3 * self.shape.crossing / 2 + SLOTS_A_TURN
     }
 
@@ -170,19 +183,36 @@ impl Sizing {
         // On rough ground waves jam each other, and miss more hops.
         let slots = 2.1 * CYCLE as f64 / self.shape.pace as f64;
         let slots = slots.clamp(SLOTS_A_FRAME, 2.0 * SLOTS_A_FRAME);
-        SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + self.spare(frames)
+        SLOTS_A_HOP * self.shape.crossing
+            + (slots * frames as f64) as usize
+            + self.lag(frames)
+            + SPARE_SLOTS
     }
 
-    /// The same toward the root. The last row must fall due there with time to spare.
-    fn inward(&self, frames: usize) -> usize {
-        let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing + DUE_SLOTS_A_FRAME * frames;
-        self.shape.first_turns() + self.crossing(frames).max(due + self.spare(frames))
+    /// The same with no fault but lost frames and a few stations down, at this `share` of the waves' pace.
+    fn quick_crossing(&self, frames: usize, share: f64) -> usize {
+        // With a turnaround of over two slots, a speaker often has not yet heard what its neighbours have passed on.
+        let slowness = 1.0 + 0.15 * (self.load.radio.turnaround_slots.clamp(2, 6) - 2) as f64;
+        let slots = slowness * 2.0 * CYCLE as f64 / (share * self.shape.pace.min(BEST_PACE) as f64);
+        let slots = (slots.min(2.0 * SLOTS_A_FRAME) * frames as f64) as usize;
+        SLOTS_A_HOP * self.shape.crossing + slots + self.lag(frames) + QUICK_SPARE_SLOTS
     }
 
-    /// The slots that a crossing of so many frames has beyond its need.
-    fn spare(&self, frames: usize) -> usize {
-        let lag = (self.load.radio.turnaround_slots as usize).saturating_sub(QUICK_SLOTS);
-        SPARE_SLOTS + lag / 2 * frames
+    /// Those of both plays toward the root, the quick one first. The last row must fall due there with time to spare.
+    fn inward(&self, frames: usize) -> [usize; 2] {
+        let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing
+            + DUE_SLOTS_A_FRAME * frames
+            + self.lag(frames);
+        let quick = self
+            .quick_crossing(frames, INWARD_SHARE)
+            .max(due + QUICK_SPARE_SLOTS);
+        let full = self.crossing(frames).max(due + SPARE_SLOTS).max(quick);
+        [quick, full].map(|it| self.shape.first_turns() + it)
+    }
+
+    /// The slots that so many frames lose to a slow turnaround.
+    fn lag(&self, frames: usize) -> usize {
+        (self.load.radio.turnaround_slots as usize).saturating_sub(QUICK_SLOTS) / 2 * frames
     }
 
     /// The slots in which each cell has so many turns on average.
@@ -227,14 +257,19 @@ impl Sizing {
         let of_one_cell = of_one_cell.max(crowd * usize::from(load.is_window));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
-        // A snapshot that the acceptors lack goes first. The rows then have their second play, or what follows.
-        let fetch = self.inward(replica);
+        // A snapshot that the acceptors lack goes first. The rows have had a quick play, or have what follows.
+        let fetch = self.inward(replica)[1];
         let after_fetch = self.crossing(frames) * usize::from(!load.crosses_twice);
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
-        let handing_on =
-            self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
-        let gather = (self.inward(frames + inward).max(fetch + after_fetch))
-            .max(shape.first_turns() + handing_on);
+        let handing_on = |turns: usize| {
+            shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns
+        };
+        let [quick, full] = self.inward(frames + inward);
+        let gather = [
+            quick.max(handing_on(of_one_cell - 1)),
+            full.max(fetch + after_fetch)
+                .max(handing_on(of_one_cell + 2)),
+        ];
         Some(Budget {
             piece_len,
             inward,
@@ -245,9 +280,12 @@ impl Sizing {
             blobs: self.poll_slots(turns),
             rows: self.inward(frames),
             gather,
-            fetch: [fetch, gather - after_fetch],
-            pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
-            delivery: self.crossing(outward + 2),
+            fetch: [fetch, gather[1] - after_fetch],
+            pool: POOL_SLOTS * frames.div_ceil(FRAMES_A_POOL),
+            delivery: match load.crosses_twice {
+                true => self.quick_crossing(outward + 2, OUTWARD_SHARE),
+                false => self.crossing(outward + 2),
+            },
         })
     }
 
@@ -255,7 +293,8 @@ impl Sizing {
         let piece_len = Piece::piece_len(len)?;
         let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
         // Each generation ends with a few sums that are no news to someone.
-        let crossing = self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
+        let frames = pieces + 2 * pieces.div_ceil(GENERATION);
+        let quick = self.quick_crossing(frames, OUTWARD_SHARE);
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
         let few = (SHORT_TEXT_LEN / piece_len).max(12);
@@ -263,7 +302,7 @@ impl Sizing {
         (pieces <= MAX_PIECES).then_some(SpreadSize {
             piece_len,
             pieces,
-            slots: crossing.max(least),
+            slots: [quick, self.crossing(frames).max(least).max(quick)],
         })
     }
 

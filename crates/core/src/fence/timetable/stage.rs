@@ -41,6 +41,8 @@ pub enum Stage {
     Blobs,
     /// Fixed stations find out which of them have failed since the roll call, and tell each other.
     Watch,
+    /// Those that have seen a fault ask for the [retry](Block::is_retry) that follows, and others pass that on.
+    RetryRequests,
     /// Each fixed station says which snapshot it holds, and that travels to the acceptors.
     VoterEntries,
     /// So do the rovers' entries, and any snapshot that the acceptors lack.
@@ -96,9 +98,8 @@ impl Stage {
             }
             Count | Decision => Binding::Proposal,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Watch | Launch | Spread | Delivery | Beacon => {
-                Binding::Nothing
-            }
+            | Acknowledgements | Invitations | Watch | RetryRequests | Launch | Spread
+            | Delivery | Beacon => Binding::Nothing,
         }
     }
 
@@ -135,6 +136,8 @@ pub struct Block {
     pub body_len: usize,
     /// How long it takes, with that pause.
     pub ns: u64,
+    /// Whether nobody transmits in it unless fixed stations have seen a fault, such as a flood. No rover bears on that.
+    pub is_retry: bool,
 }
 
 impl Block {
@@ -153,7 +156,8 @@ impl Block {
         use Stage::*;
         match self.stage {
             RollCall | Verdicts | Raises | Naming | Acknowledgements | Invitations | Watch
-            | VoterEntries | Offers | Locks | Launch | Spread | Count | Decision => true,
+            | RetryRequests | VoterEntries | Offers | Locks | Launch | Spread | Count
+            | Decision => true,
             // So that no station agrees to call without the cell's draws.
             CallRequests => false,
             Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Delivery

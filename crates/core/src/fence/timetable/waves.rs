@@ -3,7 +3,11 @@
 //! Speakers stand in **waves** that move one long hop outward in each slot. Every wave falls on other
 //! stations than the one before it, so one that fails in mid-run costs little. Played
 //! backward, the waves move inward. They follow from the fence alone.
+//!
+//! Each slot goes to the speakers that are worth most to their hearers, and a hearer counts the more the less
+//! it has heard from that side. So the few behind a junction get their share. See `journal/quick-crossings.md`.
 
+use alloc::collections::BinaryHeap;
 use alloc::vec::Vec;
 
 use crate::Place;
@@ -15,26 +19,36 @@ pub(crate) const CYCLE: usize = u64::BITS as usize;
 /// How many waves pass a place in a cycle. It is odd, so no two slots have the waves in one place.
 const WAVES: u64 = 27;
 
+/// A fence that the root mostly reaches measures a greater pace, but rovers hear only the waves.
+pub(super) const BEST_PACE: usize = 2 * WAVES as usize;
+
 /// In slots a hop. Slower waves would be too few to carry a load, so on a slower radio news waits for a later one.
 const SLOWEST: u64 = 4;
 
 /// In reaches, from one wave to the next.
 const WAVELENGTH: f64 = 2.0;
 
-/// The share of its hearers that a speaker may have in common with another of its slot.
-const SHARED: f64 = 0.22;
+/// A hearer's worth falls by this share with each frame that it has had from the same side.
+const SATIATION: f64 = 0.14;
 
-/// In reaches: how much nearer a wave a station must stand to be chosen over one with a turn fewer.
-const FAIRNESS: f64 = 0.1;
+/// Rows go inward uncoded, so a frame that is jammed there costs so many times as much.
+const INWARD: f64 = 4.0;
 
-/// The same for a guard over a listener. It stands off the floor, so it reaches less far along it.
-const OFF_THE_FLOOR: f64 = 0.15;
+/// The worth of a side from which a hearer needs nothing.
+const IDLE: f64 = 0.02;
+
+/// A speaker's worth falls by these powers of e: for each reach that it stands from a wave, for each turn that
+/// it has had, for a guard, which reaches less far along the floor, and if it has not just heard the wave.
+const OFF_THE_WAVE: f64 = 1.5;
+const FAIRNESS: f64 = 0.2;
+const OFF_THE_FLOOR: f64 = 0.5;
+const UNHEARD: f64 = 0.5;
 
 /// A station that falls behind so many turns a cycle comes ever sooner, since it may alone hold a blob.
 const FEWEST_TURNS: f64 = 2.0;
 
-/// The same for one that has just heard the wave over one that has not, and so would end it.
-const UNHEARD: f64 = 0.5;
+/// In reaches. A longer link may be the only one across the neck of a bend, and could not carry a load.
+const BROAD_LINK: f64 = 0.5;
 
 /// In reaches. A longer link is not counted on.
 const LINK: f64 = 0.9;
@@ -60,60 +74,32 @@ impl Waves {
         reach_m: f64,
         turnaround: u64,
     ) -> Waves {
-        let (from_middle_m, sides) = from_the_middle(places, LINK * reach_m);
+        let link_m = LINK * reach_m;
+        let (middle, sides) = middle(places, link_m);
+        let from_middle_m = distances(places, [link_m; 2], middle);
         // News starts and ends at the root, which is a listener. Between two floors there is none.
         let listeners = (0..places.len()).filter(|&it| !is_guard(it));
         let nearest = listeners.min_by_key(|&it| from_middle_m[it].to_bits());
-        let (depths_m, sides) = match nearest.filter(|&it| from_middle_m[it] > LINK * reach_m) {
-            None => (from_middle_m.clone(), sides),
+        let (centre, sides) = match nearest.filter(|&it| from_middle_m[it] > link_m) {
+            None => (middle, sides),
             Some(centre) => {
-                let depths_m = distances(places, LINK * reach_m, centre);
+                let depths_m = distances(places, [link_m; 2], centre);
                 let is_behind =
                     |(out, depth): (&f64, &f64)| *out > depth.max(from_middle_m[centre]);
-                let sides = from_middle_m.iter().zip(&depths_m).map(is_behind).collect();
-                (depths_m, sides)
+                (
+                    centre,
+                    from_middle_m.iter().zip(&depths_m).map(is_behind).collect(),
+                )
             }
         };
-        let wavelength_m = WAVELENGTH * reach_m;
+        let depths_m = distances(places, [BROAD_LINK * reach_m, link_m], centre);
         let slowness = turnaround.min(SLOWEST);
-        let hop_m = wavelength_m * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
-        let mut turns = vec![0u64; places.len()];
+        let hop = WAVELENGTH * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
+        let depths = Vec::from_iter(depths_m.iter().map(|it| it / reach_m));
+        let turns = give_turns(links, &depths, &sides, &is_guard, hop);
         let hearers = |it: usize| links[it].iter().map(|&it| usize::from(it));
-        // The speakers that reach each station.
-        let mut heard: Vec<Vec<usize>> = vec![Vec::new(); places.len()];
-        for slot in 0..CYCLE {
-            let cost = |&station: &usize| {
-                // The two sides' waves leave the centre by turns, or each would crowd out the other's.
-                let front_m = slot as f64 * hop_m + f64::from(sides[station]) * wavelength_m / 2.0;
-                let off_m = libm::remainder(depths_m[station] - front_m, wavelength_m);
-                let is_fed = match heard[station][..] {
-                    [it] if depths_m[it] < depths_m[station] => true,
-                    _ => depths_m[station] < LINK * reach_m,
-                };
-                let had = f64::from(turns[station].count_ones());
-                let owed = (FEWEST_TURNS * slot as f64 / CYCLE as f64 - had).max(0.0);
-                let handicap = FAIRNESS * had
-                    + OFF_THE_FLOOR * f64::from(is_guard(station))
-                    + UNHEARD * f64::from(!is_fed);
-                (off_m.abs() + (handicap - owed * owed / 2.0) * reach_m) as i64
-            };
-            let mut keen = Vec::from_iter(0..places.len());
-            keen.sort_by_cached_key(cost);
-            heard.iter_mut().for_each(Vec::clear);
-            for station in keen {
-                let rivals = || hearers(station).flat_map(|it| &heard[it]);
-                let jams = |&rival: &usize| {
-                    let shared = rivals().filter(|&&it| it == rival).count();
-                    shared as f64 > SHARED * links[rival].len().min(links[station].len()) as f64
-                };
-                if heard[station].is_empty() && !rivals().any(jams) {
-                    hearers(station).for_each(|it| heard[it].push(station));
-                    turns[station] |= 1 << slot;
-                }
-            }
-        }
         let deepest_m = depths_m.iter().copied().fold(0.0, f64::max);
-        let crossing = libm::ceil(deepest_m / hop_m) as usize;
+        let crossing = libm::ceil(deepest_m / reach_m / hop) as usize;
 
         // Each piece of an endless message is passed on in its order.
         let source = |&it: &f64| 2 * CYCLE * usize::from(it < LINK * reach_m);
@@ -144,10 +130,77 @@ impl Waves {
     }
 }
 
+/// For stations so many reaches deep, and waves that move a `hop` of reaches in each slot.
+fn give_turns(
+    links: &[Vec<Index>],
+    depths: &[f64],
+    sides: &[bool],
+    is_guard: impl Fn(usize) -> bool,
+    hop: f64,
+) -> Vec<u64> {
+    let (all, hearers) = (0..links.len(), |it: usize| {
+        links[it].iter().map(|&it| usize::from(it))
+    });
+    // From further in, or from further out on either side of the centre.
+    let side = |speaker: usize, hearer: usize| {
+        usize::from(depths[speaker] > depths[hearer]) << u8::from(sides[speaker])
+    };
+    let mut worths = vec![[IDLE; 3]; links.len()];
+    for (it, worths) in worths.iter_mut().enumerate() {
+        worths[0] += f64::from(depths[it] > 0.7);
+        let feeders =
+            hearers(it).filter(|&other| depths[other] > depths[it] + 0.6 && !is_guard(other));
+        feeders.for_each(|other| worths[side(other, it)] = INWARD);
+    }
+    // For each station, how many speakers reach it, and the last of them.
+    let (mut turns, mut heard) = (vec![0u64; links.len()], vec![(0, 0); links.len()]);
+    for slot in 0..CYCLE {
+        let fitness = |it: usize| {
+            // The two sides' waves leave the centre by turns, or each would crowd out the other's.
+            let front = slot as f64 * hop + f64::from(sides[it]) * WAVELENGTH / 2.0;
+            let is_fed =
+                depths[it] < LINK || matches!(heard[it], (1, from) if depths[from] < depths[it]);
+            let had = f64::from(turns[it].count_ones());
+            let owed = (FEWEST_TURNS * slot as f64 / CYCLE as f64 - had).max(0.0);
+            let handicap = OFF_THE_WAVE * libm::remainder(depths[it] - front, WAVELENGTH).abs()
+                + FAIRNESS * had
+                + OFF_THE_FLOOR * f64::from(is_guard(it))
+                + UNHEARD * f64::from(!is_fed);
+            libm::exp(3.0 * owed * owed * owed - handicap)
+        };
+        let fitness = Vec::from_iter(all.clone().map(fitness));
+        // The bits of positive numbers are in their order.
+        let worth = |speaker: usize, heard: &[(u8, usize)]| {
+            let change = |it: usize| match heard[it] {
+                (0, _) => worths[it][side(speaker, it)],
+                (1, other) => -worths[it][side(other, it)],
+                _ => 0.0,
+            };
+            let worth = fitness[speaker] * hearers(speaker).map(change).sum::<f64>();
+            (heard[speaker].0 == 0 && worth > 0.0).then_some((worth.to_bits(), speaker))
+        };
+        heard.fill((0, 0));
+        let mut keen = BinaryHeap::from_iter(all.clone().filter_map(|it| worth(it, &heard)));
+        while let Some(was @ (_, speaker)) = keen.pop() {
+            match worth(speaker, &heard) {
+                Some(now) if now >= was => {
+                    hearers(speaker).for_each(|it| heard[it] = (2.min(heard[it].0 + 1), speaker));
+                    (heard[speaker], turns[speaker]) = ((2, speaker), turns[speaker] | 1 << slot);
+                }
+                now => keen.extend(now),
+            }
+        }
+        for (it, &(_, speaker)) in heard.iter().enumerate().filter(|it| it.1.0 == 1) {
+            worths[it][side(speaker, it)] *= 1.0 - SATIATION;
+        }
+    }
+    turns
+}
+
 /// The middle is half way between the two stations that are furthest apart along the fence. A station's
 /// side is that of the nearer one.
-fn from_the_middle(places: &[Place], link_m: f64) -> (Vec<f64>, Vec<bool>) {
-    let from = |station| distances(places, link_m, station);
+fn middle(places: &[Place], link_m: f64) -> (usize, Vec<bool>) {
+    let from = |station| distances(places, [link_m; 2], station);
     let least = |key: &dyn Fn(usize) -> f64| {
         let stations = (0..places.len()).min_by(|&a, &b| key(a).total_cmp(&key(b)));
         stations.expect("a fence has a station")
@@ -156,26 +209,32 @@ fn from_the_middle(places: &[Place], link_m: f64) -> (Vec<f64>, Vec<bool>) {
     let one_end = from(furthest(&from(0)));
     let other_end = from(furthest(&one_end));
     let sides = one_end.iter().zip(&other_end).map(|(a, b)| a < b);
-    (
-        from(least(&|it| one_end[it].max(other_end[it]))),
-        sides.collect(),
-    )
+    (least(&|it| one_end[it].max(other_end[it])), sides.collect())
 }
 
-/// Dijkstra's. A gap counts ten times over, so a fence in several parts has finite distances.
-fn distances(places: &[Place], link_m: f64, from: usize) -> Vec<f64> {
-    let mut distances_m = vec![f64::INFINITY; places.len()];
-    distances_m[from] = 0.0;
+/// The lengths of the best ways, by Dijkstra's. They shun links over `broad_m`. A gap over `link_m` counts ten
+/// times its length, so a fence in several parts has finite distances.
+fn distances(places: &[Place], [broad_m, link_m]: [f64; 2], from: usize) -> Vec<f64> {
+    // Each way's cost, and its length.
+    let mut ways = vec![(f64::INFINITY, 0.0); places.len()];
+    ways[from].0 = 0.0;
     let mut left = Vec::from_iter(0..places.len());
-    while let Some(nth) =
-        (0..left.len()).min_by(|&a, &b| distances_m[left[a]].total_cmp(&distances_m[left[b]]))
-    {
+    while let Some(nth) = (0..left.len()).min_by_key(|&it| ways[left[it]].0.to_bits()) {
         let nearest = left.swap_remove(nth);
+        let (cost, length_m) = ways[nearest];
         for &other in &left {
             let apart_m = places[nearest].distance(places[other]);
-            let way_m = if apart_m <= link_m { 1.0 } else { 10.0 } * apart_m;
-            distances_m[other] = distances_m[other].min(distances_m[nearest] + way_m);
+            let hop_m = if apart_m <= link_m { 1.0 } else { 10.0 } * apart_m;
+            let cost = cost
+                + if apart_m <= broad_m || apart_m > link_m {
+                    1.0
+                } else {
+                    3.0
+                } * hop_m;
+            if cost < ways[other].0 {
+                ways[other] = (cost, length_m + hop_m);
+            }
         }
     }
-    distances_m
+    ways.into_iter().map(|it| it.1).collect()
 }

@@ -174,10 +174,12 @@ impl Gather {
         rows.take_while(|&row| size.add(row) <= room).collect()
     }
 
-    /// The rows that another acceptor lacks go first in the next frame.
-    pub(super) fn hear_lacked(&mut self, lacked: &RowList) {
+    /// The rows that the pooler at this `place` lacks go next, after those of likelier proposers.
+    pub(super) fn hear_lacked(&mut self, place: usize, lacked: &RowList) {
+        let front = i32::MAX - place as i32;
         for row in lacked.iter() {
-            (self.rows.get_mut(row.number).into_iter()).for_each(|it| it.front = i32::MAX);
+            (self.rows.get_mut(row.number).into_iter())
+                .for_each(|it| it.front = it.front.max(front));
         }
     }
 

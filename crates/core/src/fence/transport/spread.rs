@@ -17,6 +17,9 @@ use crate::wire::mix::mix;
 /// A neighbour that has been silent for so many slots holds nobody up.
 const FRESH_SLOTS: usize = 24;
 
+/// With so many random sums beyond its pieces, all but one rover in 64 have a text whole.
+const SPARE_SUMS: usize = 6;
+
 /// What the acceptors tell the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Text {
@@ -45,6 +48,8 @@ pub(super) struct Spread {
     passed: Blob,
     text: Option<Text>,
     neighbours: BTreeMap<Index, Neighbour>,
+    /// The sums that a rover beside it could have heard too. A rover sleeps through the launch.
+    sums_heard: usize,
 }
 
 /// How far it had got, and the slot of the block in which it said so.
@@ -58,7 +63,8 @@ impl Spread {
     /// Takes the station's own draft, to launch it.
     pub fn hold_draft(&mut self, text: &Text, timetable: &Timetable) {
         let (is_proposal, digest) = (matches!(text, Text::Proposal(_)), text.digest());
-        let pieces = timetable.text_pieces() * usize::from(is_proposal);
+        // A report is padded too, since a relay that lacks it asks for a retry.
+        let pieces = timetable.text_pieces();
         let blob = Blob::pack_padded(&digest, text, timetable.format().text_piece_len, pieces);
         let id = TextId {
             is_proposal,
@@ -96,6 +102,11 @@ impl Spread {
     pub fn recall(&mut self) {
         self.neighbours.clear();
         self.passed = Blob::default();
+    }
+
+    /// Whether it lacks the text, or a rover beside it well may.
+    pub fn is_short(&self, has_rovers: bool) -> bool {
+        self.text.is_none() || has_rovers && self.sums_heard < self.blob.pieces() + SPARE_SUMS
     }
 
     /// That of the proposal, as soon as one piece has come.
@@ -194,8 +205,10 @@ impl Spread {
         from: Index,
         offset: usize,
         own_distance: u16,
+        is_launch: bool,
     ) -> Result<(), Discard> {
         self.follow(piece.text)?;
+        self.sums_heard += usize::from(!is_launch);
         let progress = piece.progress;
         self.neighbours.insert(from, Neighbour { progress, offset });
         if piece.distance >= own_distance {

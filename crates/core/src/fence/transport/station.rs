@@ -297,7 +297,7 @@ impl Carrier for Fenced {
 
     fn takes_voters_entry(&self) -> bool {
         self.round.as_ref().is_some_and(|it| {
-            let is_early = it.block.index < self.timetable.last(Stage::VoterEntries);
+            let is_early = it.block.index < self.timetable.first(Stage::VoterEntries).index;
             is_early && !it.has_entered && it.player.relay().is_some_and(Relay::may_enter)
         })
     }
@@ -306,7 +306,7 @@ impl Carrier for Fenced {
         if let (Some(round), Some(relay_state)) = (&mut self.round, &self.relay_state)
             && let Player::Relay(relay) = &mut round.player
         {
-            round.has_entered = true;
+            (round.has_entered, relay.is_behind) = (true, disk != Disk::Sound);
             relay.enter_voter(relay_state.entry(disk));
         }
     }

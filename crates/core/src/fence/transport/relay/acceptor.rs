@@ -6,6 +6,7 @@ use alloc::vec::Vec;
 use super::super::lock::Lock;
 use super::super::spread::{Spread, Text};
 use super::context::Context;
+use super::hearsay::Hearsay;
 use super::naming::AcceptorList;
 use crate::fence::Index;
 use crate::fence::access::Appointment;
@@ -27,21 +28,28 @@ pub(super) struct Acceptor {
     /// None for a forwarder, which neither drafts nor locks.
     merit: Option<u16>,
     draft: Option<Text>,
+    has_launched: bool,
 }
 
 impl Acceptor {
     /// None unless this start is on the `list`, or forwards for one that is `down`. It has heard so many
-    /// frames of the gather.
+    /// frames of the gather, with its retry if it `has_retried`.
     pub fn appoint(
         context: &Context,
         list: &AcceptorList,
         down: &[Index],
-        frames_heard: usize,
+        watch: &Hearsay,
+        (frames_heard, has_retried): (usize, bool),
     ) -> Option<Acceptor> {
         let (layout, acceptors) = (&context.layout, &list.listed.acceptors);
         let stations = list.stations(context);
-        let is_up = |it: &Index| *it == context.station || !down.contains(it);
-        let has_gap = stations.iter().flatten().filter(|it| !is_up(it)).count() > 1;
+        // One that is only said to be down would be jammed by a forwarder.
+        let is_heard = |it: &Index| *it == context.station || watch.has_word_of(*it);
+        let is_gone = |it: &Index| down.contains(it) && !is_heard(it);
+        let has_gap = stations.iter().flatten().filter(|it| is_gone(it)).count() > 1;
+        // Nobody lists a guard that has died beside a flood.
+        let is_missed = |it: &Index| layout.links(context.station).contains(it) && !is_heard(it);
+        let is_up = |it: &Index| !(is_gone(it) || has_gap && is_missed(it));
         // A flood leaves the acceptors of its two shores out of each other's reach. So the nearest station
         // to each that is down forwards in its slots.
         let speaker = |station: Index| {
@@ -56,7 +64,14 @@ impl Acceptor {
             .position(is_own)
             .filter(|_| !context.is_barred)?;
         let place_among_live = BTreeSet::from_iter(speakers[..first].iter().flatten()).len();
-        let heard = MERITS * frames_heard / context.timetable.slots(Stage::Gather);
+        let blocks = context.timetable.blocks().iter();
+        let played = blocks.filter(|it| it.stage == Stage::Gather && (has_retried || !it.is_retry));
+        let slots: usize = played.map(|it| it.slots).sum();
+        // Any detour leads to the root and from it. So after a retry that proposes, unless it has heard next to nothing.
+        let heard = match has_retried {
+            true => MERITS * usize::from(2 * MERITS * frames_heard >= slots),
+            false => MERITS * frames_heard / slots,
+        };
         // The detour round a flooded root leads to the first that is up. So that one proposes, and has the pool.
         let is_rootless = has_gap && !is_up(&list.root);
         let is_first = stations.iter().flatten().find(|it| is_up(it)) == Some(&context.station);
@@ -81,6 +96,7 @@ impl Acceptor {
             },
             merit: place.map(|place| ((grade + 1) * ACCEPTORS - 1 - place) as u16),
             draft: None,
+            has_launched: false,
         })
     }
 
@@ -97,8 +113,14 @@ impl Acceptor {
         self.draft.as_ref().map(Text::digest)
     }
 
-    /// Readies the `spread` for a launch. Returns whether this is the proposer.
-    pub fn launch(&self, context: &Context, spread: &mut Spread, is_last: bool) -> bool {
+    /// Readies the `spread` for a launch. Returns whether this is the proposer, and has yet to launch or `repeats`.
+    pub fn launch(
+        &mut self,
+        context: &Context,
+        spread: &mut Spread,
+        is_last: bool,
+        repeats: bool,
+    ) -> bool {
         assert!(
             !context.is_barred,
             "an earlier start may have locked another draft"
@@ -109,6 +131,6 @@ impl Acceptor {
         // A report needs no lock.
         let report = own.filter(|it| is_last && matches!(it, Text::Report(_)));
         (self.lock.chosen().or(report.map(Text::digest))).inspect(|&it| spread.choose(it));
-        own.is_some()
+        own.is_some() && (!core::mem::replace(&mut self.has_launched, true) || repeats)
     }
 }

@@ -8,7 +8,7 @@ use super::context::Context;
 use super::roll::Attendee;
 use super::route::Route;
 use crate::fence::frames::{Ask, BlobShare, Cargo, Delivery, Gathered, Lacked};
-use crate::fence::timetable::{Block, POOLERS, Stage};
+use crate::fence::timetable::Stage;
 use crate::wire::mix::mix;
 
 #[derive(Clone)]
@@ -61,7 +61,7 @@ impl Gathering {
         self.rows.asks().map(Ask::head).max().unwrap_or_default()
     }
 
-    /// Begins the gather's second play.
+    /// Begins the gather's retry.
     pub fn recall(&mut self, route: Route) {
         self.rows.recall(route.distance);
     }
@@ -97,8 +97,8 @@ impl Gathering {
         }
     }
 
-    pub fn hear_lacked(&mut self, lacked: Lacked) {
-        self.rows.hear_lacked(&lacked.rows);
+    pub fn hear_lacked(&mut self, place: usize, lacked: Lacked) {
+        self.rows.hear_lacked(place, &lacked.rows);
     }
 
     /// An announcement that the fence has had takes turns with results, whether or not there are any.
@@ -137,7 +137,8 @@ impl Gathering {
             // A listener's first turns may be all that its rows have.
             (block.stage == Stage::Gather && turn.front < u16::MAX).then_some(())?;
             let fetch = route.context.timetable.budget().fetch;
-            let [is_first, fetches] = fetch.map(|end| block.nth == 0 && offset < end);
+            let is_full = block.index == route.context.timetable.last(Stage::Gather);
+            let [is_first, fetches] = fetch.map(|end| is_full && offset < end);
             let replica = || {
                 let news = news(Lane::Replica, Way::Around).or_else(|| news(Lane::Replica, onward));
                 // Frames are lost, and near the root nobody is further on to make up for one.
@@ -158,18 +159,15 @@ impl Gathering {
                 () if self.blobs.has_news(Lane::Rovers, Way::Around) => Way::Around,
                 () if turn.due == 0 || !is_late && self.rows.has_news(turn) => return None,
                 () if self.blobs.has_news(Lane::Rovers, onward) => onward,
-                () if block.stage == Stage::Pool || is_spare => Way::Around,
+                () if block.stage == Stage::Pool || is_spare && !self.rows.has_news(turn) => {
+                    Way::Around
+                }
                 () => return None,
             };
             due(Lane::Rovers, way)
         };
         of_relays().or_else(of_rovers)
     }
-}
-
-/// Whether `offset` is in a round of the pool in which the acceptors ask: the first or the third of five.
-pub(super) fn asks(block: &Block, offset: usize) -> bool {
-    block.stage == Stage::Pool && [0, 2].contains(&(offset / POOLERS % 5))
 }
 
 /// Where a frame from this `distance` has taken a sum, as seen from the relay.

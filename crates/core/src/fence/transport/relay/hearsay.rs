@@ -14,6 +14,8 @@ use crate::fence::timetable::Layout;
 pub(super) struct Hearsay {
     /// A bit for each station in its reach that it has heard.
     heard: u64,
+    /// The same by number. In a crowd, several share a bit.
+    pub speakers: Vec<Index>,
     /// A thief takes a name from any frame.
     pub is_credulous: bool,
     /// Itself, and the stations that have heard it.
@@ -36,6 +38,7 @@ impl Hearsay {
     pub fn new(station: Index) -> Hearsay {
         Hearsay {
             heard: 0,
+            speakers: Vec::new(),
             is_credulous: false,
             hearers: vec![station],
             heard_of: Vec::new(),
@@ -67,6 +70,9 @@ impl Hearsay {
     /// Notes that a frame has come `from` this station.
     pub fn note(&mut self, context: &Context, from: Index) {
         self.heard |= bit(&context.layout, context.station, from);
+        if let Err(place) = self.speakers.binary_search(&from) {
+            self.speakers.insert(place, from);
+        }
     }
 
     pub fn note_verdict(&mut self, listener: HeardListener, has_heard_this_one: bool) {
@@ -101,17 +107,14 @@ impl Hearsay {
         Ok(())
     }
 
-    /// After the first block of a watch, takes those to be down of which there has been no word.
-    pub fn miss_the_flooded(&self, roll_call: &mut RollCall) {
-        roll_call.miss_the_flooded(&self.heard_of, self.heard.count_ones() as usize);
+    /// After the first block of a watch, takes those to be down of which there has been no word. Returns whether any are.
+    pub fn miss_the_flooded(&self, roll_call: &mut RollCall) -> bool {
+        roll_call.miss_the_flooded(&self.heard_of, self.heard.count_ones() as usize)
     }
 
-    /// Those that are said to be down, and of which this watch has had no word. One that is only said to be
-    /// would be jammed by a forwarder.
-    pub fn gone(&self, context: &Context, roll_call: &RollCall) -> Vec<Index> {
-        let is_heard = |it| self.heard & bit(&context.layout, context.station, it) != 0;
-        let down = roll_call.down().into_iter();
-        Vec::from_iter(down.filter(|&it| !is_heard(it) && !self.heard_of.contains(&it)))
+    /// Whether this watch has had any word of `station`.
+    pub fn has_word_of(&self, station: Index) -> bool {
+        self.speakers.contains(&station) || self.heard_of.contains(&station)
     }
 
     /// Whether it hears a listener that it or its hearers have answered in vain. That one's acceptors would jam its own.

@@ -42,7 +42,7 @@ use self::acceptor::Acceptor;
 use self::cell::Cell;
 pub(super) use self::context::Carryover;
 use self::context::Context;
-use self::gathering::{Gathering, asks};
+use self::gathering::Gathering;
 use self::hearsay::{HeardListener, Hearsay};
 use self::naming::{AcceptorList, BestList};
 use self::roll::Roll;
@@ -72,8 +72,8 @@ pub struct Relay {
     scheduler: RelayScheduler,
     roll: Roll,
     hearsay: Hearsay,
-    /// Those that the last watch found to be down.
-    gone: Vec<Index>,
+    /// As the last watch left it.
+    last_watch: Hearsay,
     naming: BestList,
     cell: Cell,
     gathering: Gathering,
@@ -81,6 +81,8 @@ pub struct Relay {
     pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
     entry: Option<u64>,
+    /// Whether that says that its disk has lost something.
+    pub(super) is_behind: bool,
     entries: Tally,
     votes: Tally,
     is_decided: bool,
@@ -140,13 +142,14 @@ impl Relay {
             ),
             roll: Roll::new(link_estimates),
             hearsay: Hearsay::new(station),
-            gone: Vec::new(),
+            last_watch: Hearsay::new(station),
             naming: BestList::default(),
             cell: Cell::new(&context),
             gathering: Gathering::new(&context),
             acceptor: None,
             spread: spread::Spread::default(),
             entry: None,
+            is_behind: false,
             entries: Tally::default(),
             votes: Tally::default(),
             is_decided: false,
@@ -175,11 +178,18 @@ impl Relay {
         if block.index > context.timetable.last(Naming) {
             self.naming.close();
         }
-        if block.stage != Watch && context.timetable.blocks()[block.index - 1].stage == Watch {
+        let last = context.timetable.blocks()[block.index - 1];
+        let ends_watch = last.stage == Watch && !last.begins_watch();
+        if ends_watch || block.stage == VoterEntries {
             let acceptors = self.naming.outcome().map(|it| it.stations(context));
-            (self.scheduler).take_turns(&context.timetable, &acceptors.unwrap_or_default());
-            self.gone = self.hearsay.gone(context, self.scheduler.roll_call());
-            self.hearsay = Hearsay::new(context.station);
+            (self.scheduler).take_turns(
+                &context.timetable,
+                &acceptors.unwrap_or_default(),
+                &self.hearsay.speakers,
+            );
+        }
+        if ends_watch {
+            self.last_watch = core::mem::replace(&mut self.hearsay, Hearsay::new(context.station));
         }
         let is_again = block.nth > 0;
         match block.stage {
@@ -190,16 +200,35 @@ impl Relay {
                     .conclude(context, scheduler, hearsay, self.announcement);
                 self.naming.consider(own);
             }
-            Naming => self.scheduler.take_turns(&context.timetable, &[]),
+            Naming => self
+                .scheduler
+                .take_turns(&context.timetable, &[], &self.hearsay.speakers),
             Invitations => {
                 self.hearsay = Hearsay::new(context.station);
                 (self.roll.unlisted(context))
                     .inspect(|&it| self.gathering.add_attendee(context, it));
             }
             Echoes => self.cell.begin_echoes(context, block),
-            Watch if !block.begins_watch() => self
-                .hearsay
-                .miss_the_flooded(self.scheduler.roll_call_mut()),
+            Watch if !block.begins_watch() => {
+                let is_flood = self
+                    .hearsay
+                    .miss_the_flooded(self.scheduler.roll_call_mut());
+                self.scheduler.retries |= is_flood && block.is_retry;
+            }
+            RetryRequests => {
+                let is_flood = self
+                    .hearsay
+                    .miss_the_flooded(self.scheduler.roll_call_mut());
+                let lacks = self.naming.outcome().is_some_and(|list| match is_again {
+                    false => context
+                        .carryover
+                        .needs_fetch(list.listed.holdings.snapshot, self.is_behind),
+                    true => self
+                        .spread
+                        .is_short(context.layout.colour(context.station).is_some()),
+                });
+                self.scheduler.retries = is_flood || lacks || self.scheduler.is_beside_a_gap();
+            }
             VoterEntries => {
                 if let Some(entry) = self.entry.filter(|_| self.naming.outcome().is_some()) {
                     assert!(!context.is_barred, "it may have entered under another list");
@@ -209,11 +238,18 @@ impl Relay {
                     );
                 }
             }
-            Gather if is_again => self.gathering.recall(route),
+            Gather if is_again && self.scheduler.retries => self.gathering.recall(route),
             Pool => {
-                let heard = self.gathering.frames_heard();
-                self.acceptor = (self.naming.outcome())
-                    .and_then(|list| Acceptor::appoint(context, list, &self.gone, heard));
+                let heard = (self.gathering.frames_heard(), self.scheduler.retries);
+                self.acceptor = (self.naming.outcome()).and_then(|list| {
+                    Acceptor::appoint(
+                        context,
+                        list,
+                        &self.scheduler.roll_call().down(),
+                        &self.last_watch,
+                        heard,
+                    )
+                });
                 self.scheduler
                     .appoint(self.acceptor.as_ref().map(|it| it.appointment));
             }
@@ -224,8 +260,10 @@ impl Relay {
             }
             Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
             Launch => {
-                let launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
-                (self.scheduler).set_proposer(self.acceptor.as_ref().is_some_and(launch));
+                let repeats = !block.is_retry || self.scheduler.retries;
+                let launch =
+                    |it: &mut Acceptor| it.launch(context, &mut self.spread, is_again, repeats);
+                (self.scheduler).set_proposer(self.acceptor.as_mut().is_some_and(launch));
             }
             Spread if is_again => self.spread.recall(),
             Decision => {
@@ -283,9 +321,10 @@ impl Relay {
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
             Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
+            RetryRequests => out.emit(&frames::RetryRequest(scheduler.retries)),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
-            Pool if asks(block, offset) && !self.acceptor.as_ref()?.asks => None,
-            Pool if asks(block, offset) => out.emit(&self.gathering.lacked(context)),
+            Pool if block.asker(offset).is_some() && !self.acceptor.as_ref()?.asks => None,
+            Pool if block.asker(offset).is_some() => out.emit(&self.gathering.lacked(context)),
             Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
             Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),
             Locks => out.emit(&self.acceptor.as_ref()?.lock.locked()?),
@@ -316,15 +355,15 @@ impl Relay {
         let route = route!(self);
         match self.block.stage {
             Echoes => self.cell.note_echoed(),
-            Pool if asks(&self.block, offset) => {}
+            Pool if self.block.asker(offset).is_some() => {}
             Reports | Gather | Pool => self.gathering.note_sent(route, offset),
             Spread => self.spread.note_sent(offset, route.draw(offset)),
             VoterEntries => self.entries.note_sent(route, offset),
             Count => self.votes.note_sent(route, offset),
             Delivery => self.gathering.note_delivered(route, offset),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Contest | Blobs | Watch | Offers | Locks
-            | Launch | Decision | Beacon => {}
+            | Acknowledgements | Invitations | Contest | Blobs | Watch | RetryRequests | Offers
+            | Locks | Launch | Decision | Beacon => {}
         }
     }
 
@@ -397,7 +436,10 @@ impl Relay {
                 self.hearsay.note(context, from);
                 (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
             }
-            Pool if asks(block, offset) => self.gathering.hear_lacked(frame.parse()?),
+            RetryRequests => self.scheduler.retries |= frame.parse::<frames::RetryRequest>()?.0,
+            Pool if let Some(place) = block.asker(offset) => {
+                self.gathering.hear_lacked(place, frame.parse()?)
+            }
             Reports | Gather | Pool => self.gathering.hear(route, frame.parse()?),
             VoterEntries => self
                 .entries
@@ -411,7 +453,13 @@ impl Relay {
             }
             Launch if block.nth == 0 => self.spread.hear_draft(frame.parse()?),
             Launch | Spread => {
-                (self.spread).hear(frame.parse()?, station?, offset, route.distance)?
+                (self.spread).hear(
+                    frame.parse()?,
+                    station?,
+                    offset,
+                    route.distance,
+                    block.stage == Launch,
+                )?;
             }
             Count => self.votes.hear(route, frame.parse::<frames::Count>()?),
             Decision => self.is_decided = true,

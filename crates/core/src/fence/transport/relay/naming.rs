@@ -71,7 +71,7 @@ impl AcceptorList {
 
     /// That of the relay `from` which it has come, as it stands here.
     pub fn heard(context: &Context, from: Index, mut listed: NamedList) -> Option<AcceptorList> {
-        let hop = 1 + (context.layout.apart_m(context.station, from) / 10.0) as u16;
+        let hop = 1 + (context.layout.hop_m(context.station, from) / 10.0) as u16;
         listed.distance = listed.distance.saturating_add(hop);
         AcceptorList::new(context, listed)
     }

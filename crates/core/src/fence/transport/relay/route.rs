@@ -42,7 +42,11 @@ impl Route<'_> {
     /// Whether rows have had their time by `offset` in the gather.
     pub fn rows_have_passed(self, offset: usize) -> bool {
         let reaches = 10.0 * f64::from(self.distance) / self.context.layout.fence().design.reach_m;
-        self.front(offset) < u16::MAX && self.context.timetable.rows_have_passed(offset, reaches)
+        self.front(offset) < u16::MAX
+            && self
+                .context
+                .timetable
+                .rows_have_passed(self.block, offset, reaches)
     }
 
     /// The bits that each of its frames has for rows.
