@@ -154,14 +154,14 @@ impl Class {
     }
 
     fn load(&self, it: FenceChoices) -> Load {
-        let load = Load::of(self);
+        let (load, lengths) = (Load::of(self), self.sealed_lengths());
         Load {
             shares_blobs: it.shares_blobs,
             crosses_twice: it.crosses_twice,
             is_roomy: it.is_roomy,
             longest_row: load.longest_row + MORE_OPEN_LEN * usize::from(it.has_long_rows),
-            proposal_len: load.proposal_len
-                - self.sealed_lengths().salts * usize::from(it.lacks_salts),
+            proposal_len: load.proposal_len + lengths.displaced * usize::from(it.is_roomy)
+                - lengths.salts * usize::from(it.lacks_salts),
             ..load
         }
     }

@@ -313,3 +313,15 @@ fn relays_keep_orders_for_a_shift_that_shares_no_run_and_no_rover() {
     crew.work(0..6, 1);
     assert_eq!(fate(&crew.sim, 0, "one"), delivered(carried, 0));
 }
+
+/// No rover then has the state that it leaves, so the next proposal needs the rows of both runs.
+#[test]
+fn a_proposal_that_no_rover_heard_costs_the_next_run_no_member() {
+    let mut crew = Crew::new(300, 8_000.0, "census sites");
+    set(&mut crew.sim, 5, "site", 9);
+    crate::fence::play_until(&mut crew.sim, quiet_mesh_core::PhaseKind::Spread);
+    cut_off(&mut crew.sim, 0..300);
+    crew.sim.play_run(&mut ());
+    set(&mut crew.sim, 4, "site", 9);
+    assert_eq!(crew.work(0..300, 1)["sites"], json!({"9": 5}));
+}

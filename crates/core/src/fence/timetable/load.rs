@@ -36,7 +36,8 @@ pub struct Load {
     /// watch. A flood that breaks the first has a detour in the second. None can part a fence so short that no
     /// two of its stations share a slot of the watch.
     pub crosses_twice: bool,
-    /// Whether a long state and an announcement, which seldom meet, have time side by side.
+    /// Whether a long state and an announcement, which seldom meet, have time side by side. A proposal then also has
+    /// room to lack a state for one run.
     pub is_roomy: bool,
     /// Whether it is the [window's](Self::of_window).
     pub is_window: bool,

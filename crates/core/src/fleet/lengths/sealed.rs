@@ -56,6 +56,8 @@ pub(crate) struct SealedLengths {
     pub proposal: usize,
     /// The part of that which is for the rows' salts.
     pub salts: usize,
+    /// What it needs more if an algorithm's state has not come: each row of the last run, with an alias and a length.
+    pub displaced: usize,
     /// What the snapshot's handovers may add to a proposal.
     pub handovers: usize,
 }
@@ -82,6 +84,7 @@ impl Class {
             enclosures,
             proposal,
             salts,
+            displaced: self.state_bytes.min(1) * self.rovers() * (values + 3),
             handovers: (proposal / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
         }
     }
