@@ -84,5 +84,5 @@ But relays can no longer tell when an alias's hardware joined, which a handover 
 | Holders answer an ask one run later, when the asker's shift may have left | They go on for about four runs, behind any asker that is there. At first those went ahead, and 11 of 12 returning rovers learned a run late |
 | An order that had arrived was told `withdrawn`, if its addressee had only learned it, or its sender had lost its disk | An addressee that sees the withdrawal of an order which it holds sends its receipt again, and the sender waits for that |
 
-**Not built:** relays that keep orders for a shift which overlaps no other. A result may hold only what its own members sent, and a replayed step cannot give the run's result, since its `season_sum` needs rows that are gone.
+**Not built then,** but [since](urgent-messages.md#orders-through-a-night): relays that keep orders for a shift which overlaps no other. A result may hold only what its own members sent, and a replayed step cannot give the run's result, since its `season_sum` needs rows that are gone.
 Such an order waits at its sender, or is learned from any rover that stays on. The sealed state could keep whole results for the next shift to learn, but a proposal has room for one or two.
