@@ -16,8 +16,7 @@ use crate::chain::Header;
 use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
-use crate::snapshot::orders::Brought;
-use crate::snapshot::{Enclosed, Proposal, RowCipher};
+use crate::snapshot::{Enclosed, Proposal};
 use crate::wire::mix::mix;
 use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall};
 
@@ -41,6 +40,8 @@ pub(super) struct Round {
     pub has_heard: bool,
     pub preface: Option<Preface>,
     pub proposal: Option<Arc<Proposal>>,
+    /// Those that came with the proposal or the report, at a rover.
+    pub bundles: Vec<Enclosed>,
     /// That of the proposal, once a fixed station has taken that as its snapshot.
     pub sealed_header: Option<Header>,
     pub report: RunReport,
@@ -70,6 +71,7 @@ impl Round {
             has_heard: false,
             preface: None,
             proposal: None,
+            bundles: Vec::new(),
             sealed_header: None,
             report: RunReport {
                 stall: Some(Stall::NoWordFromRoot),
@@ -150,7 +152,8 @@ impl Round {
         let (preface, bytes) = Preface::split(bytes)?;
         let row_cipher = member.and_then(|it| it.row_cipher.as_ref());
         if let Text::Report(_) = text {
-            self.report = postcard::from_bytes(bytes).ok()?;
+            let (report, rest) = postcard::take_from_bytes(bytes).ok()?;
+            (self.report, self.bundles) = (report, Enclosed::read(rest));
             // A relay knows rovers only by their aliases.
             let heard = self.report.heard.iter();
             self.report.heard = heard
@@ -160,6 +163,7 @@ impl Round {
         } else {
             self.sealed_header = relay_state.as_mut().and_then(|it| it.hold(bytes));
             let proposal = row_cipher.and_then(|it| it.open_proposal(bytes));
+            self.bundles = (row_cipher.and_then(|it| it.bundles_of(bytes))).unwrap_or_default();
             let (entries, down) = match &proposal {
                 Some(it) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
                 None => (self.sealed_header.and(relay_state)).map(|it| it.replica.summary()),
@@ -181,19 +185,6 @@ impl Round {
         }
         self.preface = Some(preface);
         Some(())
-    }
-
-    /// See [`Carrier::letters`](crate::carrier::Carrier::letters).
-    pub fn letters(&self, row_cipher: &RowCipher, after: Option<Run>) -> Option<Vec<Brought>> {
-        let bundles = match self.player.text()? {
-            Text::Proposal(text) => row_cipher.bundles_of(Preface::split(text)?.1)?,
-            Text::Report(text) => Enclosed::read(
-                postcard::take_from_bytes::<RunReport>(Preface::split(text)?.1)
-                    .ok()?
-                    .1,
-            ),
-        };
-        Some(row_cipher.open_letters(&bundles, after))
     }
 
     /// Tells the player of all that it has sent in the block under way.

@@ -290,9 +290,10 @@ impl Carrier for Fenced {
 
     fn letters(&self, after: Option<Run>) -> Vec<Brought> {
         let row_cipher = self.member.as_ref().and_then(|it| it.row_cipher.as_ref());
-        let letters = (self.round.as_ref().zip(row_cipher))
-            .and_then(|(it, cipher)| it.letters(cipher, after));
-        letters.unwrap_or_default()
+        let both = self.round.as_ref().zip(row_cipher);
+        both.map_or_else(Vec::new, |(round, it)| {
+            it.open_letters(&round.bundles, after)
+        })
     }
 
     fn takes_voters_entry(&self) -> bool {
