@@ -17,13 +17,14 @@ function launch(name, live, { pace = 3, out = `${name}-out` } = {}) {
   const words = ["cluster", name, "--out", out, "--seed", "1", "--keep-running", "--pace", `${pace}`, live];
   const child = spawn(process.env.QUIET_MESH, words, { stdio: ["ignore", "pipe", "inherit"] });
   process.on("exit", () => child.kill("SIGINT"));
-  let said = "";
+  let [said, isStopping] = ["", false];
+  child.on("exit", (code, signal) => assert.ok(isStopping, `${name} ended by itself with ${code ?? signal}: ${said}`));
   child.stdout.on("data", (text) => (said += text));
   const says = async (pattern) => {
     while (!pattern.test(said)) await once(child.stdout, "data", { signal: AbortSignal.timeout(300_000) });
     return said.match(pattern)[0];
   };
-  return { says, signal: (name) => child.kill(name), stop: () => child.kill("SIGINT") && once(child, "exit") };
+  return { says, signal: (name) => child.kill(name), stop: () => (isStopping = child.kill("SIGINT")) && once(child, "exit") };
 }
 
 // Before run N, rover 0 drives to rover 100 + N % 100, so the map tells which run it is of.

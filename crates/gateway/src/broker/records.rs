@@ -93,7 +93,7 @@ impl Session<'_> {
                     mark,
                 }) = serde_json::from_slice(&message.payload)
                 && fleet == self.fleet_id
-                && (!message.is_retained
+                && (message.is_echo
                     || self
                         .records
                         .marks
