@@ -26,6 +26,8 @@ A gateway that has the retained record goes on after it in its own order. One th
 
 Two gateways still both see that a record is unpublished. A delay by rank fails under load, and `online` says nothing of whether the other has the key, or is on the rover's side of a break. So each batch needs a numbered turn, whose first claim at the broker wins. The claim's echo also proves that all earlier records have been heard. A gateway takes the turn from another once its records have waited 10 s with no claim.
 
+`test_records_come_whole_in_order_and_once_…` fails without the turns, and fails if the retained record is ignored. It also passed once on RabbitMQ, and once under MQTT 3.1.1.
+
 **Left.** A gateway that stalls for over 10 s between its claim and its batch can repeat that batch. So can two that are on bridged brokers, which do not order claims. A record that one gateway has acknowledged, and that is lost with its disk before any broker or backup has it, comes again only while its rover keeps it.
 
 ## Urgent messages

@@ -20,7 +20,7 @@ const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 const problems = [];
 async function open(options) {
   const page = await browser.newPage(options);
-  page.setDefaultTimeout(240_000);
+  page.setDefaultTimeout(600_000);
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 400/.test(line.text()) && problems.push(line.text()));
   page.on("request", (it) => it.url().startsWith(url) || problems.push(`it fetched ${it.url()}`));

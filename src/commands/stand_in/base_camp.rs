@@ -49,8 +49,8 @@ pub(super) fn stage(scenario: &mut Scenario, settings: &mut ClusterSettings) {
     let relay = scenario.ids_of(Role::Relay).get(2).copied();
     let for_good = (relay.map(|it| crash(it, 1, None)).into_iter()).chain([crash(7, 2, None)]);
     let visits = (3..scenario.runs)
-        .step_by(12)
-        .map(|it| crash(12, it, Some(it + 4)));
+        .step_by(6)
+        .map(|it| crash(12, it, Some(it + 3)));
     scenario.faults = for_good.chain(visits).collect();
     if settings.clock == Clock::Virtual {
         settings.pace.get_or_insert(PACE_S);
