@@ -125,6 +125,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `check`, on `delivered` | It also takes an addressee's outcome that has the order in `received` | The order is then on that disk, which is what `delivered` says. The run must still have carried it, and a received order must have been sent. Three stories pin that |
 | `twenty_rovers_that_call_at_once_…`, which is new | With a tenth of frames lost it takes 19 in two runs and all in three, where it first asked for all in two. With none lost it asks for all in two | **Looser.** It failed after the timetable changed, for a cause that is [traced and not mended](urgent-messages.md#what-it-reaches) |
 | The pinned echo and timetables, and `a_relay_s_disk_shows_no_…` | The echo grants a cycle of turns, and that disk also holds an urgent order | They pin the new bytes, and search for more |
+| `a_change_of_the_bytes_needs_a_new_layout` | A new digest under layout 7. The trailer ends with two more fields, for reports, which an earlier announcement reads as zeros | The same assertion |
 
 ## The second reading
 

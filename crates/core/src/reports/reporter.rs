@@ -400,3 +400,40 @@ impl Reporter {
         places
     }
 }
+
+#[test]
+fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_its_own() {
+    use super::{Assembler, CampKey};
+    let (mut class, roles) = (
+        crate::Class::new(2_500, 9, 1, 9),
+        vec![crate::Role::Rover; 2_500],
+    );
+    class.reports = 16;
+    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+    let (key, mut assemblers) = (CampKey::from_bytes(&[1; 32]).unwrap(), BTreeMap::new());
+    // The last is a copy of the one before it, and its row is never the one that is carried.
+    let mut rovers = Vec::from_iter((0..).zip([0, 1_023, 1_024, 2_499, 2_499]).map(|(nth, id)| {
+        let mut it = Reporter::new(id, [nth; 32], vec![], Progress::default());
+        it.add(it.admit("k".into(), vec![nth], 0).unwrap().unwrap());
+        it.is_camp = id == 0;
+        it
+    }));
+    for run in 0..30 {
+        let offer = |it: &mut Reporter| it.offer(&fleet, &key.public(), Condition::default());
+        let offers = Vec::from_iter(rovers.iter_mut().flat_map(offer));
+        for (rover, offer) in rovers.iter_mut().zip(&offers) {
+            let rows = offers[..4].iter().map(|it| it.row.clone());
+            let heard = Heard::new((0, run), offer.clone(), rows);
+            rover.hear(&fleet, &heard);
+            let reports = heard.reports.iter().flat_map(|it| key.open(run, it));
+            let answers = reports
+                .map(|it| Assembler::take(assemblers.entry(it.station).or_default(), &it).answer);
+            (rover.is_camp).then(|| rover.acknowledge(Acknowledgement::new(&key, run, answers)));
+        }
+        let delivered = Vec::from_iter(rovers.iter().map(|it| it.delivered));
+        assert!(
+            delivered == [1, 1, 1, 1, 0] || run < 3,
+            "{run}: {delivered:?}"
+        );
+    }
+}

@@ -228,7 +228,7 @@ fn rovers_that_always_have_data_deliver_most_of_their_room() {
 
 #[test]
 #[ignore = "a measurement, which takes minutes"]
-fn so_they_do_in_the_main_job() {
+fn the_main_job_delivers_80_percent_of_its_room() {
     for camp in [1, 40] {
         let share = share_of_room(&canyon(800, 30_000.0, camp), 90);
         println!("camps of {camp}: {share:.3} of their room");

@@ -143,7 +143,9 @@ impl Timetable {
         self.push::<frames::Piece>(Stage::Launch, pieces);
         self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
         self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
-        self.retry(|it| it.push::<frames::Piece>(Stage::Launch, pieces));
+        // A window that a dead proposer loses costs only time, so it is launched once.
+        let again = if self.load().is_window { 1 } else { pieces };
+        self.retry(|it| it.push::<frames::Piece>(Stage::Launch, again));
     }
 
     fn spread(&mut self, size: SpreadSize) {
@@ -327,7 +329,7 @@ impl Timetable {
 
     /// The pieces that every proposal is padded to.
     pub(crate) fn text_pieces(&self) -> usize {
-        self.blocks[self.last(Stage::Launch)].slots
+        self.first(Stage::Launch).slots
     }
 
     pub(crate) fn budget(&self) -> Budget {
