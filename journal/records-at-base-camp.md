@@ -46,6 +46,11 @@ They are read from the archive and not from the history, so a damaged history hi
 | By rover and run, ten million lines | 12.0, where the `csv` crate's serialiser took 17.7 on another day. It is now written by hand, in 20 lines |
 | The first backup; the next; a restore | 2.9; 1.4; 3.3 |
 
+## At 800 rovers
+
+With a made-up history of 300 runs, a gateway that was killed twice published 3,342 records in 17 s, each once and in order, and 800 reports. Chromium drew the 800 positions at a phone's width, from a page of 550 kB.
+The browser's whole test did not finish on 800 real rovers. At a load of 360 a run took 20 s, and a wait for a rover that was then missing once in 12 runs ran out. That rover now goes missing once in 6.
+
 ## Wrong guesses
 
 - I took a window's time from its run's report. But the window ends before the run does, so a screenshot showed "in run 27" with no age, and a record could be published with none. A window now keeps the time at which it was saved, for as long as its run has none.
