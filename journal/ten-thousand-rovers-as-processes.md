@@ -54,3 +54,8 @@ The real clock was not played at this size.
 0.9.0 played 800 rovers on 12 km in 8 shards, for 30 runs with seed 2. Members were 97.14% of those owed, and every sum was exact.
 Two shards that were cut off played on to run 22 while the rest were in runs 15 and 16. The rest skipped ahead, and run 23 left out 216 of 547 owed rovers, strewn evenly over the shards that had skipped.
 We guessed that their claims were put off for lack of room. That is not shown: the simulator counted all 640 after 480 had slept for 16 runs. Nor does it repeat when three quarters of the rovers and relays stand still from the middle of a run, in any of four phases: `stations_that_stood_still_in_mid_run_are_members_of_their_first_whole_run`. It was not played again on shards.
+
+## The question again, with relays that vote
+
+Do 99% of the owed rovers get their runs on shards, at 10,000 rovers in shifts, while whole machines lose power or are cut off? One machine of 128 GiB plays that fleet on one channel, but only separate ones
+lose their connections and their unsynced writes together. Eight machines of 4 cores are the fewest that played it before.
