@@ -227,11 +227,12 @@ impl<S: Store> Host<S> {
         run: Run,
         block: &Block,
         is_fixed: bool,
+        old: Plan,
     ) -> Option<Plan> {
         if is_fixed && block.pledged_at.is_some() {
             return self.pledge.remove(&(run, block.index));
         }
-        let plan = self.on_air.then(|| self.node.plan(block.index))??;
+        let plan = self.on_air.then(|| self.node.plan_in(block.index, old))??;
         if is_fixed {
             let pledge = timing
                 .pledge(block.index)

@@ -11,7 +11,19 @@ use super::out;
 use quiet_mesh_sim::player::{History, Player, Simulated};
 use quiet_mesh_testbed::layout::TAP;
 
+/// Every rover of a run holds and then frees the proposal at once. By default the allocator would ask
+/// the kernel for that a page at a time, and give it back after each run.
+#[allow(unsafe_code)]
+fn keep_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes only numbers.
+    unsafe {
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+    }
+}
+
 pub(super) fn simulate(options: &PlayOptions, catalog: &Catalog, stop: &AtomicBool) -> Result<()> {
+    keep_heap();
     let experiment = options.open(catalog)?;
     out::claim(&options.out, &[])?;
     let console = Console::introduce(&experiment, options.json)?;

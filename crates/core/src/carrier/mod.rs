@@ -3,6 +3,7 @@
 pub(crate) mod gossip;
 pub(crate) mod report;
 
+use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::Hasher;
@@ -182,7 +183,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// On a fence, what the radio does in the block that has begun, or in a later one that a fixed
     /// station [pledges](crate::Timing::pledge) in it. A fixed station always has a plan.
-    fn plan(&self, _block: u64) -> Option<Plan> {
+    fn plan(&self, _block: u64) -> Option<Cow<'_, Plan>> {
         None
     }
 

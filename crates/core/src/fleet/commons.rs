@@ -39,6 +39,11 @@ pub trait Received {
     ) -> Option<Cow<'_, [u8]>> {
         open().map(Cow::Owned)
     }
+
+    /// What `read` makes of that body, now or for an earlier hearer. None if the driver keeps nothing.
+    fn parsed(&self, _read: &dyn Fn() -> Shared) -> Option<&Shared> {
+        None
+    }
 }
 
 impl Received for &[u8] {

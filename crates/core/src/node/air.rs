@@ -1,5 +1,6 @@
 //! A station's plans on a fence, and what keeps a fixed station's the same whatever befalls it.
 
+use alloc::borrow::Cow;
 use alloc::vec::Vec;
 
 use super::Node;
@@ -19,6 +20,11 @@ impl Node {
     /// fixed station [pledges](crate::Timing::pledge) in that block. With none it sleeps. The station
     /// must have heard the frames of all earlier blocks before it advanced.
     pub fn plan(&self, block: u64) -> Option<Plan> {
+        self.plan_in(block, Plan::default())
+    }
+
+    /// The same, in the memory of an `old` plan.
+    pub fn plan_in(&self, block: u64, old: Plan) -> Option<Plan> {
         let Time::At { slot, .. } = self.now.filter(|_| self.in_step)? else {
             return None;
         };
@@ -29,11 +35,11 @@ impl Node {
         if self.is_held_off() || block != current && !is_pledged() {
             return None;
         }
-        Some(
-            self.active()?
-                .plan(block)?
-                .padded(timing.block(block).slots),
-        )
+        let plan = match self.active()?.plan(block)? {
+            Cow::Borrowed(it) => old.copy_of(it),
+            Cow::Owned(it) => it,
+        };
+        Some(plan.padded(timing.block(block).slots))
     }
 
     /// Gives a fixed station its own `fix`, which is at most `error_m` out. Call it at the start of the

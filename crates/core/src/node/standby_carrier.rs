@@ -70,7 +70,7 @@ impl StandbyCarrier {
     /// As [`Node::plan`].
     pub fn plan(&self, block: u64) -> Option<Plan> {
         let slots = self.fleet.timing().block(block).slots;
-        Some(self.carrier.plan(block)?.padded(slots))
+        Some(self.carrier.plan(block)?.into_owned().padded(slots))
     }
 
     /// As [`Node::frame`].

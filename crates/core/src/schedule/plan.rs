@@ -66,6 +66,7 @@ impl Plan {
             let [odd, twos, noise] = [0, 1, 2].map(|bit| Plan::mask(kinds.map(|it| it >> bit & 1)));
             let (frames, muffled) = (odd & twos, twos & !odd);
             (plan.transmit[word], plan.listen[word]) = (frames | noise, odd ^ twos);
+            plan.speak.reserve(frames.count_ones() as usize);
             (plan.speak).extend(set_bits(frames).map(|bit| (64 * word + bit) as u32));
             if muffled != 0 {
                 plan.muffled.resize(plan.listen.len(), 0);
@@ -96,6 +97,17 @@ impl Plan {
         if !self.ranges.is_empty() {
             self.ranges.resize(64 * words, 0);
         }
+        self
+    }
+
+    /// A copy of `other`, in this one's memory.
+    pub(crate) fn copy_of(mut self, other: &Plan) -> Plan {
+        self.transmit.clone_from(&other.transmit);
+        self.listen.clone_from(&other.listen);
+        self.speak.clone_from(&other.speak);
+        self.ranges.clone_from(&other.ranges);
+        self.muffled.clone_from(&other.muffled);
+        self.hearing = other.hearing;
         self
     }
 

@@ -182,13 +182,17 @@ impl Blob {
         let piece_len = self.rows.values().next().map_or(1, |it| it.bytes.len());
         let mut bytes = vec![0; self.count * piece_len];
         for (generation, bytes) in bytes.chunks_mut(GENERATION * piece_len).enumerate() {
-            let mut rows = Vec::from_iter(self.generation(generation).map(|it| it.1.clone()));
-            rows.truncate(rows.len() * usize::from(rows.len() * piece_len == bytes.len()));
-            while let Some(solved) = rows.pop() {
-                let index = rows.len();
-                let holders = rows.iter_mut().filter(|it| it.pieces >> index & 1 == 1);
-                holders.for_each(|row| row.add(&solved));
-                bytes[index * piece_len..][..piece_len].copy_from_slice(&solved.bytes);
+            let rows = self.generation(generation);
+            if rows.clone().count() * piece_len != bytes.len() {
+                continue;
+            }
+            for (index, row) in rows.rev().map(|(index, row)| (index % GENERATION, row)) {
+                let (own, solved) = bytes[index * piece_len..].split_at_mut(piece_len);
+                own.copy_from_slice(&row.bytes);
+                let later = (index + 1..).zip(solved.chunks(piece_len));
+                for (_, other) in later.filter(|it| row.pieces >> it.0 & 1 == 1) {
+                    own.iter_mut().zip(other).for_each(|(own, it)| *own ^= it);
+                }
             }
         }
         bytes
@@ -338,7 +342,9 @@ impl Blob {
         }
         self.count = count;
         // Most sums are no news, which shows without their bytes.
-        let known = |index| self.rows.get(&(first + index));
+        let mut rows = [None; GENERATION];
+        (self.generation(share.generation)).for_each(|(index, it)| rows[index - first] = Some(it));
+        let known = |index: usize| rows[index];
         let Some(index) = bare.eliminate(known).and_then(|_| row.eliminate(known)) else {
             return false;
         };
@@ -353,7 +359,7 @@ impl Blob {
     fn generation(
         &self,
         generation: usize,
-    ) -> impl DoubleEndedIterator<Item = (&usize, &Combination)> {
+    ) -> impl DoubleEndedIterator<Item = (&usize, &Combination)> + Clone {
         let indices = generation * GENERATION..(generation + 1) * GENERATION;
         self.rows.range(indices)
     }

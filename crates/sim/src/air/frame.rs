@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::{Mutex, OnceLock};
 
-use quiet_mesh_core::Received;
+use quiet_mesh_core::{Received, Shared};
 
 /// Half of a seal's digest key, and a binding.
 type Attempt = ([u8; 16], Option<u64>);
@@ -15,15 +15,17 @@ pub(crate) struct Frame {
     opened: OnceLock<(Attempt, Vec<u8>)>,
     /// Filler opens in none, and each hearer tries all its squares.
     failed: Mutex<Vec<Attempt>>,
+    parsed: OnceLock<Shared>,
 }
 
 impl Frame {
     pub fn new(bytes: Vec<u8>) -> Self {
-        let (opened, failed) = Default::default();
+        let (opened, failed, parsed) = Default::default();
         Frame {
             bytes,
             opened,
             failed,
+            parsed,
         }
     }
 }
@@ -31,6 +33,10 @@ impl Frame {
 impl Received for Frame {
     fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    fn parsed(&self, read: &dyn Fn() -> Shared) -> Option<&Shared> {
+        Some(self.parsed.get_or_init(read))
     }
 
     fn body(

@@ -72,7 +72,7 @@ impl<S: Store + Send> Sim<S> {
                     host.node.take_fix(mesh.fix(host.id, run), error_m);
                 }
                 **plan = host
-                    .plan(timing, run, &block, **is_fixed)
+                    .plan(timing, run, &block, **is_fixed, std::mem::take(*plan))
                     .unwrap_or_default();
             },
         );

@@ -452,8 +452,10 @@ impl RelayScheduler {
         let as_acceptor = |has_turn: &dyn Fn(Appointment) -> bool| {
             (self.acceptor).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
         };
+        let heartbeat_slot = layout.heartbeat_slot(self.station);
+        let echo_slot = layout.echo_slot(self.station);
         let in_heartbeat = |offset: usize| {
-            let is_due = layout.heartbeat_slot(self.station) == offset % shape.heartbeat_slots;
+            let is_due = heartbeat_slot == offset % shape.heartbeat_slots;
             or_listen(is_due.then_some(top))
         };
         let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
@@ -508,7 +510,7 @@ impl RelayScheduler {
                     or_listen(step.map(louder))
                 }
                 Stage::Invitations | Stage::Echoes => {
-                    let is_due = layout.echo_slot(self.station) == Some(offset % shape.echo_slots);
+                    let is_due = echo_slot == Some(offset % shape.echo_slots);
                     (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
                 }
                 Stage::Contest | Stage::Blobs => match cells[offset % cells.len()] {

@@ -135,13 +135,15 @@ impl Gather {
             is_holder: it.is_holder,
             bytes: self.rows.bytes(it),
         });
-        rows.take_while(|&row| size.add(row) <= room).collect()
+        let mut due = Vec::with_capacity(room / 32);
+        due.extend(rows.take_while(|&row| size.add(row) <= room));
+        due
     }
 
     /// The same as they are sent.
     pub(super) fn list(&self, turn: Turn, room: usize) -> RowList {
         let mut due = self.due(turn, room);
-        due.sort_by_key(|it| it.number);
+        due.sort_unstable_by_key(|it| it.number);
         due.into_iter().collect()
     }
 

@@ -16,6 +16,8 @@ pub(super) struct HeldRows {
     bytes: Vec<u8>,
     /// For each group, a `front` that none of its rows passes.
     bounds: Vec<i32>,
+    /// The groups whose bounds may be too high.
+    loose: Vec<u32>,
     /// The numbers below this are of entries.
     entries: usize,
 }
@@ -41,6 +43,7 @@ impl HeldRows {
             rows,
             bytes,
             entries,
+            loose: Vec::new(),
             bounds: vec![i32::MIN; numbers.div_ceil(GROUP)],
         }
     }
@@ -51,6 +54,7 @@ impl HeldRows {
 
     pub fn get_mut(&mut self, number: usize) -> Option<&mut Held> {
         *self.bounds.get_mut(number / GROUP)? = i32::MAX;
+        loosen(&mut self.loose, number);
         self.rows.get_mut(number)?.as_mut()
     }
 
@@ -74,8 +78,9 @@ impl HeldRows {
             .iter()
             .enumerate()
             .filter(|&(_, &bound)| bound > beyond);
-        let mut heap =
-            BinaryHeap::from_iter(groups.map(|(group, &bound)| key(bound, group * GROUP, false)));
+        let mut heap = Vec::with_capacity(self.bounds.len() + 8 * GROUP);
+        heap.extend(groups.map(|(group, &bound)| key(bound, group * GROUP, false)));
+        let mut heap = BinaryHeap::from(heap);
         core::iter::from_fn(move || {
             loop {
                 let next = !heap.pop()? as u32 as usize;
@@ -94,10 +99,11 @@ impl HeldRows {
 
     /// Makes the bounds exact again.
     pub fn tighten(&mut self) {
-        let groups = self.bounds.iter_mut().zip(self.rows.chunks(GROUP));
-        for (bound, rows) in groups.filter(|(bound, _)| **bound > i32::MIN) {
-            *bound =
-                (rows.iter().map(|it| it.map_or(i32::MIN, |it| it.front))).fold(i32::MIN, i32::max);
+        self.loose.sort_unstable();
+        self.loose.dedup();
+        for group in self.loose.drain(..).map(|it| it as usize) {
+            let rows = self.rows[group * GROUP..].iter().take(GROUP);
+            self.bounds[group] = (rows.flatten()).fold(i32::MIN, |most, it| most.max(it.front));
         }
     }
 
@@ -117,6 +123,9 @@ impl HeldRows {
             front,
             rear: front,
         });
+        if front < held.front {
+            loosen(&mut self.loose, number);
+        }
         (held.front, held.rear) = (held.front.min(front), held.rear.max(front));
         self.bounds[number / GROUP] = self.bounds[number / GROUP].max(held.front);
         // Rows are too short to pay for a call of `memcmp`.
@@ -127,6 +136,11 @@ impl HeldRows {
         }
         held
     }
+}
+
+fn loosen(loose: &mut Vec<u32>, number: usize) {
+    let group = (number / GROUP) as u32;
+    loose.extend((loose.last() != Some(&group)).then_some(group));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use super::blob_buffer::BlobBuffer;
 use super::relay::Relay;
 use super::rover::Rover;
 use super::spread::{Spread, Text};
-use crate::Discard;
 use crate::fence::Index;
+use crate::{Discard, Received};
 
 #[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "its round is boxed")]
@@ -53,9 +53,9 @@ impl Player {
         }
     }
 
-    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+    pub fn hear(&mut self, offset: usize, body: &[u8], of: &dyn Received) -> Result<(), Discard> {
         match self {
-            Player::Relay(it) => it.hear(offset, body),
+            Player::Relay(it) => it.hear_of(offset, body, of),
             Player::Rover(it) => it.hear(body),
         }
     }

@@ -1,5 +1,6 @@
 //! One run at one station, as its radio sees it: a plan for each block, and sealed frames.
 
+use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
@@ -223,8 +224,11 @@ impl Round {
                 if block.stage != Stage::Delivery || rover.awaits_delivery {
                     self.voices.tune_in(block.stage, rover.listeners());
                 }
-                let acts = rover.plan(&self.voices);
                 // A rover sleeps through most blocks.
+                let may_wake = block.stage.is_for_rovers() || block.stage.opens_cells();
+                let acts = may_wake
+                    .then(|| rover.plan(&self.voices))
+                    .unwrap_or_default();
                 let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
                 let plan = (self.plan).insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
                 for &it in plan.speak.iter().filter(|_| block.stage == Stage::Blobs) {
@@ -235,15 +239,15 @@ impl Round {
     }
 
     /// That of the block under way, or of a later one that a fixed station pledges in it.
-    pub fn plan(&self, block: &Block) -> Option<Plan> {
+    pub fn plan(&self, block: &Block) -> Option<Cow<'_, Plan>> {
         if *block == self.block && self.plan.is_some() {
-            return self.plan.clone();
+            return self.plan.as_ref().map(Cow::Borrowed);
         }
         match &self.player {
-            Player::Relay(it) => Some(Plan::of_relay(
+            Player::Relay(it) => Some(Cow::Owned(Plan::of_relay(
                 &it.plan_ahead(block, &self.voices),
                 &self.fleet,
-            )),
+            ))),
             Player::Rover(_) => None,
         }
     }
@@ -282,7 +286,7 @@ impl Round {
                 .ok_or(Discard::Unopened);
         };
         self.has_heard = true;
-        self.player.hear(offset, &body)
+        self.player.hear(offset, &body, frame)
     }
 
     /// None for filler.

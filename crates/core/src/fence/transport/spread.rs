@@ -24,7 +24,7 @@ const SPARE_SUMS: usize = 6;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Text {
     /// The run's one proposal.
-    Proposal(Vec<u8>),
+    Proposal(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Why there is none.
     Report(Vec<u8>),
 }

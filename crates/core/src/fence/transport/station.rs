@@ -1,5 +1,6 @@
 //! The carrier of a fenced fleet. It keeps what lasts from run to run, and plays a [`Round`] in each.
 
+use alloc::borrow::Cow;
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -386,7 +387,7 @@ impl Carrier for Fenced {
         }
     }
 
-    fn plan(&self, block: u64) -> Option<Plan> {
+    fn plan(&self, block: u64) -> Option<Cow<'_, Plan>> {
         let block = self.timetable.with_window_blocks().nth(block as usize)?;
         let is_asleep =
             self.window.is_none() && Some(block) != self.timetable.blocks().get(block.index);

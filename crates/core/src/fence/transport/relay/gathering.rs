@@ -81,13 +81,14 @@ impl Gathering {
         }
     }
 
-    pub fn hear(&mut self, route: Route, frame: Gathered) {
+    pub fn hear(&mut self, route: Route, frame: &Gathered) {
         self.frames_heard += usize::from(route.block.stage == Stage::Gather);
-        match frame.cargo {
-            Cargo::Rows(rows) => self.rows.hear(frame.distance, &rows),
-            Cargo::Blob(blob) => self
-                .blobs
-                .hear(blob, Some(way(route, frame.distance)), false),
+        match &frame.cargo {
+            Cargo::Rows(rows) => self.rows.hear(frame.distance, rows),
+            Cargo::Blob(blob) => {
+                self.blobs
+                    .hear(blob.clone(), Some(way(route, frame.distance)), false)
+            }
         }
     }
 

@@ -57,7 +57,8 @@ use crate::fence::frames::{self, Ask, Holdings, Incoming, Outgoing, Sign, VOTER_
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{Binding, Block, Layout, Timetable};
 use crate::fence::{Index, LinkEstimates, Step};
-use crate::{Discard, Place, Run};
+use crate::wire::bits::Malformed;
+use crate::{Discard, Place, Received, Run};
 
 /// A listener or a guard.
 #[derive(Clone)]
@@ -369,11 +370,21 @@ impl Relay {
 
     /// Takes a frame that has opened at `offset` in the block.
     pub fn hear(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+        self.hear_of(offset, body, &body)
+    }
+
+    /// The same for the `body` of a frame that others may have heard.
+    pub(super) fn hear_of(
+        &mut self,
+        offset: usize,
+        body: &[u8],
+        of: &dyn Received,
+    ) -> Result<(), Discard> {
         if self.binding().is_none() {
             return Err(Discard::Unexpected);
         }
         let held = self.spread.proposal().and(self.spread.digest());
-        let heard = self.dispatch(offset, body);
+        let heard = self.dispatch(offset, body, of);
         assert!(
             held.is_none() || held == self.spread.digest(),
             "a whole proposal stays"
@@ -381,7 +392,7 @@ impl Relay {
         heard
     }
 
-    fn dispatch(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+    fn dispatch(&mut self, offset: usize, body: &[u8], of: &dyn Received) -> Result<(), Discard> {
         let (context, block, route) = (&self.context, &self.block, route!(self));
         let frame = Incoming::new(context.format(), body)?;
         // Each is an error only in a block in which the frame must be from such a sender.
@@ -440,7 +451,18 @@ impl Relay {
             Pool if let Some(place) = block.asker(offset) => {
                 self.gathering.hear_lacked(place, frame.parse()?)
             }
-            Reports | Gather | Pool => self.gathering.hear(route, frame.parse()?),
+            Reports | Gather | Pool => {
+                let read = || Incoming::new(context.format(), body)?.parse::<frames::Gathered>();
+                match of
+                    .parsed(&|| Arc::new(read()))
+                    .and_then(|it| it.downcast_ref::<Result<_, Malformed>>())
+                {
+                    Some(shared) => self
+                        .gathering
+                        .hear(route, shared.as_ref().map_err(|it| *it)?),
+                    None => self.gathering.hear(route, &frame.parse()?),
+                }
+            }
             VoterEntries => self
                 .entries
                 .hear(route, frame.parse::<frames::VoterEntries>()?),
