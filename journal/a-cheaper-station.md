@@ -62,7 +62,7 @@ Over the socket it takes 1.5 ms, with the station's two syncs. The command adds 
 | Laying the fence | 1.5 to 2.5 s, on one core | The placer |
 | Process ids | The kernel's default of 32,768 holds 8,000 stations of four threads. At 4.5 MB each, 11,100 would fit in memory | A larger `kernel.pid_max`, which was not tried, or two threads |
 
-Two threads would need the saves and the erasing of keys on threads that come and go. All rovers save at the same moment, so the peak would stay, and a real station would gain a way to fail. It was not built.
+Two threads would need the saves and the erasing of keys on threads that come and go. All rovers save at the same moment, so the peak would stay, and a real station would gain a way to fail. It was not built then: see [two threads](two-threads-and-fewer-wakes.md).
 The virtual clock still waits for each station's saves, so that a run equals the simulator's.
 
 ## Its code, after the console and the vote
