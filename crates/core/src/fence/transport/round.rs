@@ -225,10 +225,10 @@ impl Round {
                     self.voices.tune_in(block.stage, rover.listeners());
                 }
                 // A rover sleeps through most blocks.
-                let may_wake = block.stage.is_for_rovers() || block.stage.opens_cells();
-                let acts = may_wake
-                    .then(|| rover.plan(&self.voices))
-                    .unwrap_or_default();
+                let acts = match block.stage.is_for_rovers() || block.stage.opens_cells() {
+                    true => rover.plan(&self.voices),
+                    false => Vec::new(),
+                };
                 let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
                 let plan = (self.plan).insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
                 for &it in plan.speak.iter().filter(|_| block.stage == Stage::Blobs) {
