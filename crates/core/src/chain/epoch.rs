@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Memberships;
+use super::memberships::{Membership, Memberships};
 use crate::{Role, Run, StationId};
 
 /// Fewer fixed stations are only what is left of an earlier fence.
@@ -57,56 +57,6 @@ pub struct Electorate {
     pub quorum: u16,
 }
 
-/// The epochs in which one machine has been a rover, or a voter. It may leave some out, and never has one too many.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Membership {
-    /// The first.
-    pub since: u32,
-    /// Those since in which it was shut out.
-    pub gap: Gap,
-}
-
-/// The epochs from the first that shut a machine out until the last that let it back in, less any of the
-/// last 32 in which it was a rover.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Gap {
-    start: u32,
-    /// Its high half has a bit for each of those 32, from the latest. With none set, this is stored as the
-    /// plain range that releases up to 0.10.0 had.
-    end: u64,
-}
-
-impl Gap {
-    /// Whether the machine was never shut out.
-    pub fn is_empty(&self) -> bool {
-        self.start >= self.end as u32
-    }
-
-    fn contains(&self, epoch: u32) -> bool {
-        let (end, was_in) = (self.end as u32, (self.end >> 32) as u32);
-        (self.start..end).contains(&epoch) && was_in.unbounded_shr(end - 1 - epoch) & 1 == 0
-    }
-
-    /// The same, and the later epochs from `start` until `end`.
-    #[must_use]
-    pub fn and(self, start: u32, end: u32) -> Gap {
-        if self.is_empty() {
-            return Gap {
-                start,
-                end: end.into(),
-            };
-        }
-        let latest = (32..64).zip((self.start..end).rev());
-        let was_in = latest.filter(|&(_, epoch)| epoch < start && !self.contains(epoch));
-        Gap {
-            start: self.start,
-            end: was_in.fold(end.into(), |bits, (bit, _)| bits | 1 << bit),
-        }
-    }
-}
-
 impl Start {
     /// That of `run`, where the period of run 0 starts at `zero_ns`.
     pub fn new(run: Run, zero_ns: i64, period_ns: u64) -> Self {
@@ -140,13 +90,6 @@ impl Electorate {
     /// The greater got the vote later. Within one epoch it has only ever passed from rovers to fixed stations.
     pub(super) fn rank(self) -> (u32, bool) {
         (self.epoch, self.is_fixed)
-    }
-}
-
-impl Membership {
-    /// Whether it has that one.
-    pub fn includes(&self, epoch: u32) -> bool {
-        self.since <= epoch && !self.gap.contains(epoch)
     }
 }
 
@@ -259,21 +202,4 @@ pub fn quorum_of(voters: usize) -> usize {
 /// A lone voter has no other disk to spare.
 fn spare_disks_of(voters: usize) -> usize {
     voters.div_ceil(20).min(voters.saturating_sub(1))
-}
-
-#[test]
-fn a_gap_has_every_epoch_that_shut_the_machine_out_and_no_other_of_the_last_32() {
-    use rand::prelude::*;
-    let rng = &mut SmallRng::seed_from_u64(1);
-    let (mut gap, mut out, mut end) = (Gap::default(), Vec::new(), 0);
-    for _ in 0..30 {
-        let start = end + rng.random_range(1..6);
-        end = start + rng.random_range(1..6);
-        gap = gap.and(start, end);
-        out.extend(start..end);
-        assert!(out.iter().all(|&it| gap.contains(it)));
-        assert!((end.saturating_sub(32)..end + 2).all(|it| gap.contains(it) == out.contains(&it)));
-    }
-    let plain = postcard::to_allocvec(&Gap::default().and(200, 300));
-    assert_eq!(plain, postcard::to_allocvec(&(200u32..300)));
 }

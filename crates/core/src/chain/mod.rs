@@ -12,7 +12,7 @@ mod memberships;
 mod operator;
 mod stored;
 
-pub use epoch::{Electorate, Epoch, Gap, Membership, Start, quorum_of};
+pub use epoch::{Electorate, Epoch, Start, quorum_of};
 pub use header::{Disk, Entrant, Entrants, Header, Named, Version, may_enter};
-pub use memberships::Memberships;
+pub use memberships::{Gap, Membership, Memberships};
 pub use operator::{Allowance, TooFewLeft};

@@ -1,6 +1,7 @@
 //! What a station saves, and what it comes back with after a restart.
 
 pub(crate) mod endorsements;
+pub(crate) mod first_write;
 pub(crate) mod lineage;
 pub(crate) mod log;
 pub(crate) mod outbox;

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::basics::IS_SMALL;
 use crate::snapshot::{Proposal, Snapshot};
 use crate::storage::store::{encode, load};
-use crate::storage::voter::first_replica;
-use crate::{Field, Fleet, Record, Role, StationId, Store, StoreError, Write};
+use crate::{Field, Fleet, Record, Store, StoreError};
 
 #[derive(Clone, Hash, Serialize, Deserialize)]
 pub(crate) enum Kept {
@@ -49,7 +48,7 @@ pub(crate) fn records(Unwritten(fleet, kept): &Unwritten) -> [(Record, Vec<u8>);
 }
 
 /// Stations in one process hold the same rows, which are most of the bytes.
-fn encoded(fleet: &Fleet, kept: &Kept) -> (Record, Vec<u8>) {
+pub(super) fn encoded(fleet: &Fleet, kept: &Kept) -> (Record, Vec<u8>) {
     let whole = || encode(Record::Snapshot, &(fleet.fields(), kept));
     if IS_SMALL || fleet.commons.is_none() {
         return whole();
@@ -59,17 +58,6 @@ fn encoded(fleet: &Fleet, kept: &Kept) -> (Record, Vec<u8>) {
     let key = postcard::to_allocvec(&(address, rest)).expect("plain data");
     // It holds the rows, so that no others come to have their address.
     fleet.shared(&key, || (whole(), rows.clone())).0
-}
-
-/// What station `id` saves as it first starts, so that a store with no snapshot is known to be a lost one.
-/// It leaves out what the store has.
-pub fn first_write(fleet: &Fleet, id: StationId, store: &dyn Store) -> Result<Write, StoreError> {
-    let empty = || encoded(fleet, &Kept::Snapshot(Snapshot::new(fleet)));
-    // An id that is retired now stands for the new hardware of a later epoch.
-    let has_rows = fleet.roles().get(usize::from(id)) != Some(&Role::Relay);
-    let mut write = first_replica(store)?;
-    write.extend((has_rows && store.get(Record::Snapshot)?.is_none()).then(empty));
-    Ok(write)
 }
 
 /// What [`Record::Snapshot`] holds, after the fields that it had.
