@@ -45,6 +45,8 @@ pub(crate) enum Failing {
     /// From the first slot in which that phase's cells are open, which is when a failure shows most.
     Entries,
     Blobs,
+    /// Half for the whole run, so that neighbours borrow their slots, and half as the entries begin.
+    WholeOrEntries,
 }
 
 /// Whose ground secret a run has.
@@ -89,7 +91,7 @@ impl Conditions {
 Conditions, for --with:
   down=PERCENT      The stations that fail in each run [default: 5]
   failing=KIND      They are down for `whole` runs, `parts` of runs, `for-good`, or `mixed` [default]
-                    On cells they may also all fail as the `entries` or the `votes` begin
+                    On cells they may all fail as the `entries` or the `blobs` begin, or be `whole-or-entries`
   script=off        Ignore the scenario's own faults, inputs and moves
   drift=METRES      In each run, rovers stand up to this far from their places
   moving=PERCENT    The rovers that drift [default: 100]

@@ -260,7 +260,10 @@ impl Subject {
     fn check(&self) -> Result<()> {
         let (conditions, schedule) = (&self.conditions, self.scenario.class.schedule);
         let control = conditions.control;
-        let is_at_a_phase = matches!(conditions.failing, Failing::Entries | Failing::Blobs);
+        let is_at_a_phase = matches!(
+            conditions.failing,
+            Failing::Entries | Failing::Blobs | Failing::WholeOrEntries
+        );
         let suits = control.is_none_or(|it| it.suits(schedule))
             && (conditions.tuning.is_empty() || schedule == ScheduleKind::Apertures)
             && (conditions.sudden && !is_at_a_phase && conditions.swing == 0.0

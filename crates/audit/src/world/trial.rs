@@ -57,6 +57,7 @@ impl Subject {
             Failing::Mixed => [1.0 / 3.0; 3],
             Failing::Whole => [1.0, 0.0, 0.0],
             Failing::Parts | Failing::Entries | Failing::Blobs => [0.0, 1.0, 0.0],
+            Failing::WholeOrEntries => [0.5, 0.5, 0.0],
             Failing::ForGood => [0.0, 0.0, 1.0],
         }
         .map(|share| share * self.conditions.down / 100.0);
@@ -88,7 +89,7 @@ impl Subject {
         if let Some((cells, _)) = &self.fenced {
             // Most of a run's time is silence, in which a failure would test little.
             let at = cells.share_at(match self.conditions.failing {
-                Failing::Entries => cells.first_slot(Stage::Contest, 0),
+                Failing::Entries | Failing::WholeOrEntries => cells.first_slot(Stage::Contest, 0),
                 Failing::Blobs => cells.first_slot(Stage::Blobs, 0),
                 _ => rng.random_range(0..cells.timing.slots_per_run),
             });
