@@ -104,27 +104,27 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
 /// Runs that bare no rover sound alike, so no rival does better than to know the mesh after any that does.
 #[test]
 fn lost_power_does_not_add_up_over_500_runs_though_rovers_leave_the_floor() {
-    let best_rival = |k: Option<u8>, population| {
+    let best_rival = |k: Option<u8>, population, down: u8| {
         let mut recipe = CanyonRecipe::new(400);
         recipe.winding = true;
         let mut scenario = recipe.generate(1).unwrap().scenario;
-        // The thin fence has covers to spare whatever its `k`, so the control is of the other kind.
         (scenario.relays.k, scenario.relays.thin) = (k, Some(k.is_none()));
         scenario.lay_fence().unwrap();
         let played = play(
             &[scenario],
             (population, &[Thin, Slivers]),
-            "failing=entries",
-            10_000,
+            &format!("failing=entries down={down}"),
+            if down == 5 { 10_000 } else { 3 * FEW },
         );
         1.0 - (1.0 - most_bared(&played)).powi(500) / 2.0
     };
     for population in [Stretches, Strays] {
-        let score = best_rival(None, population);
+        let score = best_rival(None, population, 5);
         assert!(score <= 0.55, "{population:?}: {score}");
     }
-    let control = best_rival(Some(1), Strays);
-    assert!(control > 0.55, "the control: {control}");
+    // The thin fence has covers to spare whatever its `k`, so it fails only as far more lose power.
+    let controls = [best_rival(Some(1), Strays, 5), best_rival(None, Strays, 50)];
+    assert!(controls.iter().all(|&it| it > 0.55), "{controls:?}");
 }
 
 #[test]

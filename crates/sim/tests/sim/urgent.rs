@@ -113,11 +113,10 @@ fn twenty_rovers_that_call_at_once_are_heard_within_two_runs() {
         let [first, _, last] = [(); 3].map(|()| sim.play_run(&mut ()));
         assert_eq!(committed(&sim, 0, last).is_none(), is_broken);
         for id in 0..20 {
-            // A sender in one cell that misses its last two echoes has no turn. That is a known issue.
-            let [two, three] = [last, last + 1].map(|end| heard(&sim, id, first..end).len());
-            assert!(
-                two + usize::from(loss > 0.0) >= 20 && three == 20,
-                "{camp} {is_broken} {loss}: {two}, {three}"
+            assert_eq!(
+                heard(&sim, id, first..last).len(),
+                20,
+                "{camp} {is_broken} {loss}"
             );
         }
     }

@@ -106,7 +106,9 @@ impl Timetable {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
             self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);
-            self.push::<frames::Echo>(Stage::Echoes, shape.echo_slots);
+            // A rover needs one of the last echoes for its turns in the blobs, so the very last is sent twice.
+            let rounds = 1 + usize::from(nth + 1 == self.contests);
+            self.push::<frames::Echo>(Stage::Echoes, rounds * shape.echo_slots);
         }
         self.push::<frames::CellBlob>(Stage::Blobs, self.budget.blobs);
     }
