@@ -67,6 +67,7 @@ Older entries use older words, which the first of these lists.
 | [The parts list, against its sources](the-parts-list-against-its-sources.md) | Every relay hears low, and the planner allows for losses and weak radios | Stands |
 | [The operator keeps only a key](the-operator-keeps-only-a-key.md) | A command reads its parent from a station, and the key tree's record travels with the announcement | Stands |
 | [Urgent messages](urgent-messages.md) | Urgent orders share their cell's turns and ride in the padding, where relays also keep orders overnight | Stands |
+| [Lending a listener's slots](lending-a-listener-s-slots.md) | The neighbours of a listener that is down borrow its slots, and tags are half as long | Stands, at a cost to packed camps |
 | [Receipts that add up](receipts-that-add-up.md) | Receipts add up across runs, and a run commits each withdrawal | Stands |
 | [Every finding has an age](every-finding-has-an-age.md) | The pages call nothing current unless that is shown | Stands, in the console |
 | [One console, and a history that only grows](one-console.md) | One set of findings for four readers, who may order and see tallies, and SQLite with a list for each run | Stands |

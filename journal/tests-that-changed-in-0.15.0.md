@@ -123,7 +123,9 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `test_an_order_gets_a_last_word_at_hardware_that_is_shut_out` | The sender is cut off for four runs, where the addressee was dead. With one of four dead and one replaced, no run could commit the change | The same assertions |
 | `search/tests/chain`: `no_run_is_lost_to_changes_in_a_row`, `a_theft_waits_for_no_change`, `a_theft_overtakes_a_planned_season`, and the bug planted in `chain::in_force` | Removed. In `no_run_is_lost_to_rovers_in_crates` an epoch now reaches every machine that is on after one run | They checked how announcements took turns by the clock, in `Chain::earliest_start_ns` and `in_force`, which no station or command called. `search/tests/changes.rs` and `tests/epochs/stolen.rs` play changes in a row and thefts on the real code. The case that stays still fails with each of its two broken rules |
 | `check`, on `delivered` | It also takes an addressee's outcome that has the order in `received` | The order is then on that disk, which is what `delivered` says. The run must still have carried it, and a received order must have been sent. Three stories pin that |
-| `twenty_rovers_that_call_at_once_…`, which is new | With a tenth of frames lost it takes 19 in two runs and all in three, where it first asked for all in two. With none lost it asks for all in two | **Looser.** It failed after the timetable changed, for a cause that is [traced and not mended](urgent-messages.md#what-it-reaches) |
+| `a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised` | Covers are promised in the raises alone. `each_neighbour_…_borrows_half_of_its_slots` and `stations_that_disagree_…` replace it | They count the covers that were promised and are truly sent round every open cell, and fail if covers are 1 dB short |
+| `cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers` | Relays are compared in each half of a colour's slots. A modelled rover stands for every colour in which its cell opens | Finer for relays. Luck decides whether a rover speaks in a borrowed half |
+| The search's check of repeated frames, the pinned frames and timetables, and one pinned length | A fence's frame has a tag of 8 bytes, so the check keeps a frame's first 11 bytes for 16 | A shorter prefix repeats sooner |
 | The pinned echo and timetables, and `a_relay_s_disk_shows_no_…` | The echo grants a cycle of turns, and that disk also holds an urgent order | They pin the new bytes, and search for more |
 | `a_change_of_the_bytes_needs_a_new_layout` | A new digest under layout 7. The trailer ends with two more fields, for reports, which an earlier announcement reads as zeros | The same assertion |
 

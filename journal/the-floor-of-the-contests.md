@@ -32,10 +32,25 @@ On paper only:
 
 | Idea | Gain | Why not |
 |---|---|---|
-| A neighbour borrows a dead listener's colour, and muffles more so that no cover changes | Up to 100 ms | If the listener is only unheard, each cell counts on the other's callers for covers. It is the best lead |
+| A neighbour borrows a dead listener's colour, and muffles more so that no cover changes | Up to 100 ms | If the listener is only unheard, each cell counts on the other's callers for covers. It was [built later](lending-a-listener-s-slots.md) |
 | Echoes strike off the ids that a frame has shown to be absent | 13% | Every rover must hear every echo, and the proof must span slots |
 | Two listeners share one cell and one law | 20% | It needs another rule and placer |
 | Flat only up to the class's degree | None at 800 rovers | A depot would show |
+
+## Runs with no law
+
+Two whole designs were played on a patched 0.14.0, with 5% down and a tenth of frames lost. **Lawless** has plain ALOHA and no callers. **All open** also has every listener listen in every slot, with only guards covering.
+Both also cross the fence once, and leave bulky blobs to an occasional long run. The patch was for measuring, and was not kept.
+
+| | 0.14.0 | Lawless | All open |
+|---|---|---|---|
+| Air, ms; of it the contests | 1,299; 413 | 581; 197 | 395; 54 |
+| Relays | 276 to 301 | 266 to 285 | 371 |
+| Members in camps of 40; with a bad batch | 99.7%; 98.3% | 99.7%; 98.7% | 99.8%; 97.1% |
+| Single posts beside listeners, 5.1 dB deaf | 49.8 | **100** | **99.9** |
+| Posts at random, as deaf | 76 | **99.6** | **99.9** |
+
+They lost because one post that copies a listener's attenuator counts its cell's rovers. All open also opened no cell on hairpins or under 15% shadowing.
 
 ## The roll call
 

@@ -38,7 +38,7 @@ It is `twenty_rovers_that_call_at_once_…` at that size. **These are from befor
 The four that were not heard when spread out were not counted in either run. One sender of 200 bytes behind 44 others reached all 6,098 rovers of eight trials in the next run. With no quorum, it did in seven.
 
 **A miss, after the quick gather.** Of twenty spread out among 200 rovers, 14 were heard in the first run and 19 in two. The last had one cell, and missed both echoes that grant its turns, which a tenth of loss does once in 100.
-Sparing the gather its repeats did not mend that. A third such echo should, for about 1 ms, and was not built.
+Sparing the gather its repeats did not mend that. The last echo is now sent twice, for 0.6 ms, and all twenty are heard in two runs.
 
 **Wrong guess.** A blob's piece was taken to have 190 bytes, as in a census. With `orders` it had 112, so 90 bytes of text took two pieces, and the first build heard 133 of 160 in one camp.
 Padding to 16 bytes in place of 32 let 50 bytes fit one piece, and the cycle grew from 16 turns to 24. The two were not measured apart, and gained nothing at 90 bytes.

@@ -124,11 +124,13 @@ fn a_listener_invites_nobody_on_a_promise_that_it_has_not_heard() {
 }
 
 /// The listeners that open in each half. Ground that their rovers reach must lie under more than `k` of
-/// the covers that are truly sent, and no other listener may be open near it.
+/// the covers that were promised and are truly sent, and no other listener may be open near it.
 fn opened(is_lost: impl Fn(&Block, [Index; 2]) -> bool) -> Vec<Vec<Index>> {
     let (fence, mut open) = (bare_row(), vec![Vec::new(); 26]);
     let (design, ladder) = (fence.design, fence.design.ladder());
-    play(bare_row(), is_lost, |block, duties, plans| {
+    let mut raises = None;
+    play(bare_row(), &is_lost, |block, duties, plans| {
+        raises = raises.or(Some(*block).filter(|it| it.stage == Raises));
         for (half, open) in (0..)
             .zip(&mut open)
             .filter(|_| (block.stage, block.nth) == (Contest, 0))
@@ -141,6 +143,9 @@ fn opened(is_lost: impl Fn(&Block, [Index; 2]) -> bool) -> Vec<Vec<Index>> {
                 for (north, east) in (0..360).map(|it| f64::from(it).to_radians().sin_cos()) {
                     let (x_m, y_m) = (150.0 * listener as f64 + far_m * east, far_m * north);
                     let covers = (fence.stations.iter().zip(plans)).filter(|(station, plan)| {
+                        if is_lost(&raises.unwrap(), [station.id, listener as Index]) {
+                            return false;
+                        }
                         let apart_m = station.place().distance(Place { x_m, y_m });
                         matches!(plan[half], Act::Noise(step) if apart_m < ladder.range_m(step))
                     });
@@ -167,17 +172,20 @@ fn each_neighbour_of_a_listener_that_is_down_borrows_half_of_its_slots() {
 #[test]
 fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
     let mut outcomes = BTreeSet::new();
-    for seed in 0..60 {
+    for seed in 0..120 {
         let random = &mut SmallRng::seed_from_u64(seed);
         let (doubted, lost) = (random.random_range(3..17), random.random_range(0.0..1.0));
         // Only one listener hears it answer, so the others' word of it depends on that one's verdict.
         let witness = doubted + random.random_range(1..3);
         let misses = Vec::from_iter((0..20).map(|_| random.random_bool(lost)));
-        let is_mute = random.random_bool(0.5);
+        let mut is_mute = Vec::from_iter(
+            (0..20u16).map(|it| it.abs_diff(doubted) > 3 && random.random_bool(0.3)),
+        );
+        is_mute[usize::from(doubted)] = random.random_bool(0.5);
         let open = opened(|block, [from, to]| match block.stage {
             RollCall => from == doubted && to != witness,
             Verdicts => [doubted, witness].contains(&from) && misses[usize::from(to)],
-            Raises => from == doubted && is_mute,
+            Raises => is_mute[usize::from(from)],
             _ => false,
         });
         let halves = [doubted % 13, doubted % 13 + 13].map(|it| &open[usize::from(it)]);

@@ -2,13 +2,13 @@
 //!
 //! A colour's slots fall in turn to its two **halves**, and each neighbour borrows one. Every station works that out
 //! alone from the verdicts, before it promises any cover. Those that disagree can jam a cell or leave it shut, and no
-//! more: a listener counts only on what it was promised. See `journal/the-floor-of-the-contests.md`.
+//! more: a listener counts only on what it was promised. See `journal/lending-a-listener-s-slots.md`.
 
 use alloc::vec::Vec;
 
 use super::RollCall;
+use crate::fence::Index;
 use crate::fence::timetable::Layout;
-use crate::fence::{Index, SPARE_CALLERS};
 
 #[derive(Clone, Copy)]
 pub(super) struct Loan {
@@ -54,22 +54,24 @@ impl Loans {
         (self.0.iter().copied()).filter(move |it| it.borrower == borrower)
     }
 
-    pub fn are_from(&self, lender: Index) -> bool {
-        self.0.iter().any(|it| it.lender == lender)
-    }
-
-    /// The colours in which a borrower may need `station` to speak, so that it must promise no cover.
+    /// The colours in which `station` must promise no cover.
     pub fn kept_free(&self, layout: &Layout, station: Index) -> impl Iterator<Item = usize> {
-        let is_needed = move |it: &&Loan| {
-            it.borrower == station || likely_callers(layout, it.borrower).any(|it| it == station)
+        let is_near = move |it: &&Loan| {
+            layout.links(station).contains(&it.lender)
+                && it.speakers(layout).any(|it| it == station)
         };
-        (self.0.iter().filter(is_needed)).map(|it| it.half % layout.shape().colours)
+        (self.0.iter().filter(is_near)).map(|it| it.half % layout.shape().colours)
     }
 }
 
-/// Its standby comes first on a listener's roll.
-pub(super) fn likely_callers(layout: &Layout, listener: Index) -> impl Iterator<Item = Index> {
-    let callers = layout.shape().callers - 1;
-    let likely = callers + callers.min(SPARE_CALLERS);
-    layout.roll(listener).iter().take(likely).map(|it| it.0)
+impl Loan {
+    /// The borrower, its likely callers, and all that may call for the lender. Each that knows of the loan promises no
+    /// cover in its colour. That frees it for the borrower, and keeps the lender from asking it to call.
+    pub fn speakers(self, layout: &Layout) -> impl Iterator<Item = Index> {
+        let owners = layout.open(self.half % layout.shape().colours);
+        // A listener's standby comes first on its roll.
+        let likely = (layout.roll(self.borrower).iter()).take(2 * (layout.shape().callers - 1));
+        let standby = layout.fence().standby(self.lender, owners);
+        (likely.map(|it| it.0).chain(standby)).chain([self.borrower])
+    }
 }

@@ -5,7 +5,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::detour::{detour, widest_gap};
-use super::loans::{Loan, Loans, likely_callers};
+use super::loans::{Loan, Loans};
 use super::{Act, Borrowed, CellDraws, RollCall};
 use crate::Slot;
 use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, PoolTurn, Stage, Timetable};
@@ -205,7 +205,7 @@ impl RelayScheduler {
         let callers = |it: &Opening| Vec::from_iter(it.callers().iter().map(|it| it.station));
         let own_callers = callers(own);
         // A neighbour that promises a cover there takes the lender to be up, and might call for it.
-        let mut near = likely_callers(layout, self.station).chain(own_callers.iter().copied());
+        let mut near = loan.speakers(layout).chain(own_callers.iter().copied());
         if heard.contains_key(&loan.lender) || near.any(|it| self.promised(it, loan.half).is_some())
         {
             return None;
@@ -354,10 +354,10 @@ impl RelayScheduler {
         };
         let calls = own.into_iter().chain(borrowed.clone());
         let taken = &mut self.pledges.call_requests;
-        (!loans.are_from(request.listener)
-            && borrowed.clone().all(is_free)
-            && calls.clone().all(|(half, _)| !taken.contains_key(&half)))
-        .then(|| taken.extend(calls.map(|(half, call)| (half, CallRequest { call, ..request }))))
+        (borrowed.clone().all(is_free) && calls.clone().all(|(half, _)| !taken.contains_key(&half)))
+            .then(|| {
+                taken.extend(calls.map(|(half, call)| (half, CallRequest { call, ..request })))
+            })
     }
 
     /// The listener that it calls for in a `half`, which may be itself.

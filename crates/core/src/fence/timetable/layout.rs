@@ -229,12 +229,13 @@ impl Layout {
     }
 
     /// Those that borrow the halves of a `listener` that is down: its nearest neighbour on each side.
+    /// Only callers can keep it from opening beside them, so a fence with none lends nothing.
     pub fn borrowers(&self, listener: Index) -> Vec<Index> {
         let (design, own) = (self.fence.design, self.colour(listener));
         let mut near = Vec::from_iter(self.links(listener).iter().copied().filter(|&it| {
             self.colour(it).zip(own).is_some_and(|(a, b)| a != b)
                 && self.apart_m(it, listener) <= BORROWERS_APART * design.range_m
-                && !design.powers_add
+                && design.callers > 0
         }));
         near.sort_by_key(|&it| self.apart_m(it, listener).to_bits());
         let is_opposite = |&&it: &&Index| self.apart_m(it, near[0]) > self.apart_m(it, listener);

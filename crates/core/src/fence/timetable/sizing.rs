@@ -118,7 +118,7 @@ impl Sizing {
     pub fn contests(&self) -> usize {
         let crowd = self.reservations.max(LEAST_CROWD);
         let camps = self.load.rovers as f64 / crowd as f64;
-        // A fence with no callers has no covers either, and lends nothing.
+        // A fence with no callers lends nothing.
         let cells = (camps / FEW_CAMPS).clamp(1.0, if self.shape.callers > 1 { 1.5 } else { 1.0 });
         let frames = (crowd as f64 / cells).max(LEAST_CROWD as f64) + margin(crowd, camps);
         let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
