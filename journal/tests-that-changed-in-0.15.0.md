@@ -125,6 +125,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `check`, on `delivered` | It also takes an addressee's outcome that has the order in `received` | The order is then on that disk, which is what `delivered` says. The run must still have carried it, and a received order must have been sent. Three stories pin that |
 | `a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised` | Covers are promised in the raises alone. `each_neighbour_…_borrows_half_of_its_slots` and `stations_that_disagree_…` replace it | They count the covers that were promised and are truly sent round every open cell, and fail if covers are 1 dB short |
 | `cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers` | Relays are compared in each half of a colour's slots. A modelled rover stands for every colour in which its cell opens | Finer for relays. Luck decides whether a rover speaks in a borrowed half |
+| `a_relay_that_misses_the_roll_call_…` | The relay sleeps until the verdicts, where it slept for two blocks | The beacon now comes before the roll call. The same assertion |
 | The search's check of repeated frames, the pinned frames and timetables, and one pinned length | A fence's frame has a tag of 8 bytes, so the check keeps a frame's first 11 bytes for 16 | A shorter prefix repeats sooner |
 | The pinned echo and timetables, and `a_relay_s_disk_shows_no_…` | The echo grants a cycle of turns, and that disk also holds an urgent order | They pin the new bytes, and search for more |
 | `a_change_of_the_bytes_needs_a_new_layout` | A new digest under layout 7. The trailer ends with two more fields, for reports, which an earlier announcement reads as zeros | The same assertion |

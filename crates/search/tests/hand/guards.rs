@@ -182,7 +182,8 @@ fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
     let (setup, mut sim) = (setup(), Sim::new(&setup()));
     let sleeper = setup.fleet.class().stations as StationId - 1;
     sim.pause(sleeper);
-    (0..2).for_each(|_| sim.step(&mut ()));
+    let before = blocks(&setup).take_while(|it| it.kind != PhaseKind::Verdicts);
+    before.for_each(|_| sim.step(&mut ()));
     sim.resume(sleeper);
     sim.play_run(&mut ());
     let decision = sim.outcome(0, 0).unwrap().unwrap().decision.unwrap();
