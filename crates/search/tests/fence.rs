@@ -116,3 +116,26 @@ fn a_run_that_one_rover_has_heard_outlasts_every_relay_while_that_rover_is_off()
         world.assert_sound();
     }
 }
+
+/// Nor does it find this, since the gather nearly always brings the newest snapshot.
+#[test]
+fn acceptors_that_have_missed_a_run_and_then_the_gather_do_not_undo_that_run() {
+    let mut world: World = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
+    assert!(world.play_calm_run());
+    let timing = world.sim().fleet().timing().clone();
+    let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+    let centre = world.relays()[..11].to_vec();
+    world.act_all((0..ROVERS).map(|id| Offer(id, Change::Add(1 << id))));
+    world.act(Deafen(centre.clone()));
+    assert!(aborting(&mut world).len() < ROVERS.into());
+    world.heal();
+    world.act_all((0..ROVERS).map(Crash));
+    world.play_to(start_of(PhaseKind::Gather).unwrap());
+    world.act(Deafen(centre));
+    world.play_to(start_of(PhaseKind::Offers).unwrap());
+    world.act(Deafen(Vec::new()));
+    world.play_run();
+    world.act(Start(0));
+    assert!((0..3).any(|_| !aborting(&mut world).contains(&0)));
+    world.assert_sound();
+}

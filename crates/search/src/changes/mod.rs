@@ -155,7 +155,7 @@ fn play_until_one_epoch(world: &mut World, mut shelved: Option<Station>) -> Opti
                     it.epoch().serial == latest.serial
                         && it.changes.pending().is_none()
                         && !it.changes.awaits_epoch()
-                        && it.host.node.last_commit().is_some()
+                        && (it.host.node.last_commit()).is_some_and(|it| it.run + 1 == world.run)
                 }
                 false => it.changes.is_shut_out(world.run),
             }
