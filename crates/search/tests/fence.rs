@@ -126,7 +126,7 @@ fn acceptors_that_have_missed_a_run_and_then_the_gather_do_not_undo_that_run() {
     let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
     let centre = world.relays()[..11].to_vec();
     world.act_all((0..ROVERS).map(|id| Offer(id, Change::Add(1 << id))));
-    world.act(Deafen(centre.clone()));
+    world.act_all(centre.iter().copied().map(Pause));
     assert!(aborting(&mut world).len() < ROVERS.into());
     world.heal();
     world.act_all((0..ROVERS).map(Crash));
