@@ -53,6 +53,7 @@ Older entries use older words, which the first of these lists.
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
 | [A change is a commit](a-change-is-a-commit.md) | A proposal names a command, and nothing that goes over the air begins by the clock | Stands |
+| [A beacon before the entries](a-beacon-before-the-entries.md) | A station that was away joins the run whose beacon it hears. Two leaks, a night with no disks, and a theft behind another change | Stands |
 | [Relays that vote](relays-that-vote.md) | The fixed stations vote, and save the sealed proposal first. What a model check found, and how the vote passes to and from a fence | Stands |
 | [Carrying the relays' votes](carrying-the-relays-votes.md) | Entries and votes cross as bitmaps, the poll goes, and no rover bears on a commit | Stands |
 | [Judging a fence that votes](judging-a-fence-that-votes.md) | Whom a fence owes a run, why nine seasons missed commits, and what each kind of voter commits | Stands |
@@ -340,6 +341,7 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A theft lost a race with a run](bugs/a-theft-lost-a-race-with-a-run.md)
 - [A detour deafened the root](bugs/a-detour-deafened-the-root.md)
 - [A sealed length showed true ids](bugs/a-sealed-length-showed-true-ids.md)
 - [The losses that had only been read, played](bugs/the-table-of-losses-played.md)

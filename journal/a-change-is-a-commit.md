@@ -42,5 +42,4 @@ Relays now vote, so a commit shows nothing of the rovers and needs none. [The ru
 - A command never expires. One that was given to a rover which then went off takes force when that is back, if its parent is still in force.
 - `rekey` and the `fleet` commands cannot see which command a proposal names. If one displaces that at a station, the others bring it back.
 - A station whose runs do not commit believes any beacon. A thief who transmits can so start an uncommitted command on the small side of a break.
-- A parked rover whose algorithm runs for a whole period neither holds nor follows a command meanwhile.
 - The search has its own driver. It plays neither the daemon's files, nor the firmware's flash, nor epochs by hand.

@@ -4,10 +4,15 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
+| `a_theft_waits_for_a_change_…` and its known issue, `a_theft_that_waits_signs_before_…` | One test holds a theft to three runs behind another change, via a rover and a relay. The last kills the waiting theft, where it stopped it for a second | They pinned four runs, and a lock that has gone |
+| `rovers_that_were_off_for_a_change_…`, `a_theft_takes_force_with_every_rover_off_…`, `a_new_relay_is_heard_…`, `a_rover_that_is_two_epochs_behind_…` | The first two are `a_shift_that_was_off_…`. Each asks for the first run | They allowed 12, 4 and 2 runs, and the last asked for no count |
+| `a_relay_that_is_paused_as_…`, `nor_does_one_that_catches_up_…`, `a_relay_that_starts_in_a_roll_call_…`, the sim's beacons and `a_run_that_fills_its_period_…` | They name the roll call, and the two parts of the first silence, since the beacon now comes first. The first also pauses before the decision | The checks are the same |
+| `a_fence_that_loses_every_disk_at_night_…` | A dead rover alone has the last run, where no rover had it | That fence now recovers with no force, which a new test checks |
+| `search --changes`, and a season's `lacks_epoch` | A fleet is calm only once every station has committed the last run. On a fence no run is excused for a missed change | Stricter. Seed 3459 began its calm check while a relay waited out a wrong clock |
 | A station's memory over 1,000 runs | Its `malloc` has one arena, as it already had no caches | The limits are the same. On a virtual clock two threads now take turns at the store, and each one's arena reached its peak at a random time |
 | Two planted bugs of the vote, the known issue of third starts, and `a_lone_rover_…` | A scripted test finds the two, where the search did not. The known issue plays 60 seeds for one. The lone rover changes over before its next run | **The first two are looser.** The third asserts the same, with no race |
 | A season's `is_cut_off` | It excuses a rover that is no member during any fault of the whole fleet | **Looser** than its purpose, which is a break that leaves a rover with no cell |
-| Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
+| Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** so a scripted history on a fence does, nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
 | `a_fleet_of_0_14_0_whose_run_took_several_periods_…` | Its fleet, from the real 0.14.0, has orders and a period of 36 s | Its control failed: a third block of raises made a fresh choice 27 s too. A fresh choice for this fleet is 33 s |
 | The firmware's mishap `no_time` | Once the fix is back it waits 4 s, as after any start, where it waited 2 | **Looser.** The board needs two pulses and a line, and the bench allows 4 s for that elsewhere. It probably drops a line that comes with its second pulse, but that is not traced. What it asserts with no time, and of the results afterwards, is the same |
 | `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |
@@ -85,6 +90,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
+| `a_night_frees_no_site_…`, `a_coordinator_sits_through_…`, `a_relay_that_misses_the_roll_call_…` | A wiped rover enters the runs that count nobody. The last plays to the verdicts, where it played two blocks | A rover no longer tells a run that none entered, which the first now checks too. The beacon is in those blocks |
+| `a_relay_s_disk_shows_no_tally_…` | Against a twin with no rover on, it leaves out one byte | **Looser** by that byte, which says since when no rover has entered. The sealed proposal's open rows say the same |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |

@@ -90,6 +90,8 @@ fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
         let fleet = in_the_field();
         fleet.run(&format!("fleet {other} --via fleet/station-1"));
         let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3");
+        fleet.play(4..=5);
+        assert_eq!(fleet.status(0)["last_commit"]["epoch"], 2);
         assert!(
             fleet
                 .roster("fleet/epoch-2")

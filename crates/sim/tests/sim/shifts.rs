@@ -142,11 +142,14 @@ fn a_night_frees_no_site_and_its_runs_count_nobody() {
     let mut crew = Crew::new(12, 1_000.0, "census sites:2");
     set(&mut crew.sim, 5, "site", 9);
     crew.work(4..8, 2);
-    // They hear the runs, and start too late to enter them.
     for _ in 0..4 {
+        // A rover that starts too late to enter tells no run that has no other.
         crew.switch(0..0);
         crew.sim.step(&mut ());
         crew.switch(0..1);
+        assert_eq!(try_without(&mut crew.sim, 0..0), None);
+        // One that has lost its store enters, and is no member.
+        restart_with(&mut crew.sim, 0, Default::default());
         let result = play(&mut crew.sim);
         assert_eq!(
             (&result["count"], &result["coordinator"]),
@@ -246,6 +249,8 @@ fn a_coordinator_sits_through_a_run_that_it_commits_and_that_counts_nobody() {
     let mut crew = Crew::new(12, 1_000.0, "census");
     set(&mut crew.sim, 2, "priority", 89);
     assert_eq!(crew.work(2..4, 2)["coordinator"], 2);
+    // This one enters, and is no member.
+    restart_with(&mut crew.sim, 4, Default::default());
     cut_off(&mut crew.sim, 2..4);
     crate::fence::play_until(&mut crew.sim, quiet_mesh_core::PhaseKind::Spread);
     assert_eq!(play(&mut crew.sim)["count"], 0);

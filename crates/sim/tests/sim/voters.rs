@@ -267,8 +267,13 @@ fn a_relay_s_disk_shows_no_tally_sum_coordinator_or_order() {
         "the rover is the control"
     );
     // All but the sealed proposal is the same whatever the rovers hold, and that has one length.
-    let outline = |mut store: MemoryStore| (store.0.remove(&Record::Replica).unwrap().len(), store);
     for on in [ROVERS, 0] {
+        let outline = |mut store: MemoryStore| {
+            // Its last byte before the checksum of 8 says since when no rover has entered, as the proposal's rows do.
+            let noted = store.0.get_mut(&Record::LinkEstimates).unwrap();
+            noted.truncate(noted.len() - 9 * usize::from(on == 0));
+            (store.0.remove(&Record::Replica).unwrap().len(), store)
+        };
         let [twin, _] = stores(1, 8, "advance", on);
         assert!(
             twin != relay && outline(twin) == outline(relay.clone()),
