@@ -251,7 +251,9 @@ class Crew:
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)
                 if not errand.via.answers or errand.awaited in await self.state_of(errand.via):
-                    errand.change["since"] = self.site.at
+                    # A theft is signed as its wait begins.
+                    if errand.change["kind"] != "stolen":
+                        errand.change["since"] = self.site.at
                     break
                 await self.listen_to(errand)
             draw = self.site.draw(f"again {errand.change['change']}")

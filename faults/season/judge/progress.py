@@ -116,7 +116,7 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     """With no fence, one that missed the commit of an epoch catches up from the beacon of its next whole run.
-    If the runs have moved, it must first search for them."""
+    If the runs have moved, it must first search for them. So must one on a fence that was on, and cut off."""
     machine, later = fault.get("machine"), range(math.ceil(fault["until"]), run)
 
     def is_behind(change: Line) -> bool:
@@ -126,11 +126,13 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
         was_away = any(fault["at"] < at <= fault["until"] for at in (it["decided"], it["began"]))
         return was_away or (fault["at"] < it["decided"] < fault["until"] + 1 and is_behind(it))
 
-    if record.relays or not (missed := list(filter(has_missed, record.changes))):
+    if not (missed := list(filter(has_missed, record.changes))):
         return False
     whole = sum(is_whole(record, machine, it) for it in later if not record.rests_in(it))
     has_moved = any(it["kind"] not in KEEP_TIMETABLE for it in missed)
-    return whole <= RUNS_BETWEEN_SEARCHES * (has_moved and is_behind(missed[-1]))
+    searches = has_moved and is_behind(missed[-1])
+    is_excused = not record.relays or (searches and fault["kind"] == "cut")
+    return is_excused and whole <= RUNS_BETWEEN_SEARCHES * searches
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
