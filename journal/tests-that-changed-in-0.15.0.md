@@ -7,6 +7,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_theft_waits_for_a_change_…` and its known issue, `a_theft_that_waits_signs_before_…` | One test holds a theft to three runs behind another change, via a rover and a relay. The last kills the waiting theft, where it stopped it for a second | They pinned four runs, and a lock that has gone |
 | `rovers_that_were_off_for_a_change_…`, `a_theft_takes_force_with_every_rover_off_…`, `a_new_relay_is_heard_…`, `a_rover_that_is_two_epochs_behind_…` | The first two are `a_shift_that_was_off_…`. Each asks for the first run | They allowed 12, 4 and 2 runs, and the last asked for no count |
 | `a_relay_that_is_paused_as_…`, `nor_does_one_that_catches_up_…`, `a_relay_that_starts_in_a_roll_call_…`, the sim's beacons and `a_run_that_fills_its_period_…` | They name the roll call, and the two parts of the first silence, since the beacon now comes first. The first also pauses before the decision | The checks are the same |
+| A season's `orders` and `commands` | A gateway may withdraw an order to a rover that has left. A refusal is known by its present words | Both follow the product: the first is new, and the words had changed |
 | A season's `in-force` | A fault excuses a late theft from the start of its wait, where it did from the end | The theft is now signed and spread then. **Looser** for the faults of that wait |
 | `a_fence_that_loses_every_disk_at_night_…` | A dead rover alone has the last run, where no rover had it | That fence now recovers with no force, which a new test checks |
 | `search --changes`, and a season's `lacks_epoch` | A fleet is calm only once every station has committed the last run. On a fence a missed change excuses only a station that was cut off while the runs moved | Stricter. Seed 3459 began its calm check while a relay waited out a wrong clock |

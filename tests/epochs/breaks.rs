@@ -1,5 +1,7 @@
 //! Changes that meet a break of the fence, a night or a rest.
 
+use quiet_mesh_radio::control::Control;
+use quiet_mesh_testing::LONG;
 use serde_json::json;
 
 use crate::field::in_the_field;
@@ -17,7 +19,10 @@ fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
         fleet.write("new.csv", "x_m,y_m\n10,0\n");
         fleet.write("more.csv", &format!("x_m,y_m\n{}", "20,0\n".repeat(30)));
         fleet.run("submit fleet/station-7 --add 1000");
-        fleet.stations.retain(|&id, _| id >= ROVERS);
+        // Rover 0 is only paused.
+        fleet.stations.retain(|id, _| !(1..ROVERS).contains(id));
+        let mut air = Control::connect(&fleet.dir().join("air"), LONG).unwrap();
+        air.set_stopped(&[0], true).unwrap();
         for change in changes {
             let line = format!("fleet {change} --via fleet/station-{RELAY}");
             let told = crate::common::json(fleet.dir(), &line);
@@ -25,7 +30,8 @@ fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
             fleet.play(run..=first_run);
             run = first_run + 1;
         }
-        (0..ROVERS).for_each(|id| fleet.switch_on(id));
+        air.set_stopped(&[0], false).unwrap();
+        (1..ROVERS).for_each(|id| fleet.switch_on(id));
         (0..ROVERS).for_each(|id| fleet.await_epoch(id, 0));
         fleet.play_through(run);
         let sum = 1255 - 8 * u64::from(changes.contains(&theft));

@@ -34,20 +34,21 @@ def judge_orders(record: Record, verdict: Verdict) -> None:
 def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -> bool:
     station, last_run = order["station"], order["last_run"] or math.inf
     has_lost_it = has_lost_store(record, station, order["at"], answer["at"])
+    changes = (it for it in record.changes if it["kind"] in ("stolen", "retire"))
+    is_gone = any(
+        it["station"] == order["to"] and it["first_run"] <= answer["at"] + 1 for it in changes
+    )
     match answer["fate"]:
         case "delivered":
             return answer["run"] in carriers
         case "withdrawn":
-            return any(it["key"] == order["key"] for it in record.of_type["withdrawing"])
+            # A gateway withdraws its orders to a rover that has left the fleet.
+            is_asked = any(it["key"] == order["key"] for it in record.of_type["withdrawing"])
+            return is_asked or (is_gone and order["way"] == "mqtt")
         case "expired":
             has_receipt = any(has_shown_receipt(record, order["to"], it) for it in carriers)
             return answer["at"] >= last_run and (has_lost_it or not has_receipt)
         case "refused":
-            changes = (it for it in record.changes if it["kind"] in ("stolen", "retire"))
-            is_gone = any(
-                it["station"] == order["to"] and it["first_run"] <= answer["at"] + 1
-                for it in changes
-            )
             return (is_gone or answer["at"] >= last_run) and (has_lost_it or not carriers)
     return has_lost_it
 

@@ -21,6 +21,8 @@ pub(super) struct Contact {
     /// The fixed stations that its last run heard of, or with no fence the rovers.
     pub company: usize,
     searches_until: Option<Run>,
+    /// Whether it took no part in that run.
+    was_away: bool,
 }
 
 impl Contact {
@@ -46,7 +48,9 @@ impl Contact {
         // Scattered failures seldom take a quarter of those in a fixed station's reach. No other knows who is near.
         let is_apart =
             stall.is_some() && near.is_none_or(|it| 4 * it.unheard >= it.heard + it.unheard);
-        self.runs_apart = (self.runs_apart + 1) * u64::from(is_apart);
+        // One that was away may have woken too late for this search, so it keeps the first of the others.
+        self.was_away = report.is_none();
+        self.runs_apart = (self.runs_apart + 1) * u64::from(is_apart && !self.was_away);
         self.is_in_stalled_part = near.is_some_and(|it| company > it.heard)
             && stall.is_some_and(|it| it != Stall::TooFewVotes);
     }
@@ -57,7 +61,9 @@ impl Contact {
 
     pub fn searches(&self) -> bool {
         let is_turn = |it| it * SEARCHES % RUNS_FOR_SEARCHES < SEARCHES;
-        self.last_ended < self.searches_until || self.runs_apart.checked_sub(1).is_some_and(is_turn)
+        self.was_away
+            || self.last_ended < self.searches_until
+            || self.runs_apart.checked_sub(1).is_some_and(is_turn)
     }
 }
 

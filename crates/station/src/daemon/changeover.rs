@@ -119,6 +119,7 @@ impl Disk {
         let follower = next.as_ref().and_then(|it| it.identity.follower());
         let is_awaited = shared.lock().identity.clone().is_awaited();
         shared.update(|state| {
+            let was_due = state.next().is_some();
             state.is_awaited &= is_awaited;
             state
                 .changes
@@ -132,6 +133,13 @@ impl Disk {
             (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
             shared.gate().expect(next, state.gate_orders());
             state.follow_changes();
+            // It has stopped for an epoch that a later one has displaced.
+            let gate = shared.gate();
+            let now = (gate.clock.reading()).filter(|_| was_due && gate.draws.salt == state.salt);
+            drop(gate);
+            if let Some(now) = now.filter(|_| state.next().is_none() && !state.in_step) {
+                state.advance(now);
+            }
             state.end_epoch_if_due();
         });
         self.mark_in_time(shared);

@@ -190,6 +190,7 @@ impl Conductor {
             self.count_out_absence(id, seen, &calendar);
         }
         self.time_strays(&calendar);
+        self.time_one_aside(id);
         self.endpoints.announce(id, self.time);
         if self.phase == Phase::Settled {
             self.phase = Phase::Announced;

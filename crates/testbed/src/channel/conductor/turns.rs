@@ -10,7 +10,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Run, StationId, Time};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_radio::wire::Hello;
+use quiet_mesh_radio::wire::{Hello, ToStation};
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
@@ -113,6 +113,16 @@ impl Conductor {
         }
         self.endpoints[id].aside = Some(known.unwrap_or_else(|| fleet.clone()));
         self.endpoints.tell_own(id, time);
+    }
+
+    /// Tells a station that stands aside the time of its own timetable, if it has missed that.
+    pub(super) fn time_one_aside(&mut self, id: StationId) {
+        let endpoint = &self.endpoints[id];
+        let own = (self.timetables()).find(|it| Some(&it.fleet) == endpoint.aside.as_ref());
+        if let Some(time) = own.map(|it| it.time).filter(|&it| endpoint.told < Some(it)) {
+            self.endpoints.send(id, &ToStation::Missed);
+            self.endpoints.tell_own(id, time);
+        }
     }
 
     /// Brings in the stations of the timetable in play that have not seen a later time.
