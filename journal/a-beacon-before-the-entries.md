@@ -16,6 +16,8 @@ With shifts that is every rover of the other shift, at every change. The judges 
 | When does a rover listen? | Always. If it lacks the last proposal, or that named a command | The second, so one that plays every run pays nothing. It searches between runs from a start on the same terms |
 | A week's sleep | Every station follows any first reading. Only one that is cued | The second. It speaks only where invited, which a wrong clock never is. The first failed two tests of stations that speak unasked |
 
+**Wrong guess:** that one beacon has one epoch. A relay that has missed a change sends the one before, and rovers that were two behind took that and lost the run. They now take the latest, and keep the other's pieces through a changeover.
+
 The last beacon of an epoch no longer carries the next one, which removes the only case in which a decision bore on a frame under the lasting key.
 
 ## Two leaks

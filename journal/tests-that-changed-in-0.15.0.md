@@ -5,9 +5,10 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | Test | What changed | Why it is as strict |
 |---|---|---|
 | `a_theft_waits_for_a_change_…` and its known issue, `a_theft_that_waits_signs_before_…` | One test holds a theft to three runs behind another change, via a rover and a relay. The last kills the waiting theft, where it stopped it for a second | They pinned four runs, and a lock that has gone |
-| `rovers_that_were_off_for_a_change_…`, `a_theft_takes_force_with_every_rover_off_…`, `a_new_relay_is_heard_…`, `a_rover_that_is_two_epochs_behind_…` | The first two are `a_shift_that_was_off_…`. Each asks for the first run | They allowed 12, 4 and 2 runs, and the last asked for no count |
+| `rovers_that_were_off_for_a_change_…`, `a_theft_takes_force_with_every_rover_off_…`, `a_new_relay_is_heard_…`, `a_rover_that_is_two_epochs_behind_…` | The first two are `a_shift_that_was_off_…`, and the last is `rovers_that_are_two_epochs_behind_…`. Each asks for the first run | They allowed 12, 4 and 2 runs, and the last asked for no count |
 | `a_relay_that_is_paused_as_…`, `nor_does_one_that_catches_up_…`, `a_relay_that_starts_in_a_roll_call_…`, the sim's beacons and `a_run_that_fills_its_period_…` | They name the roll call, and the two parts of the first silence, since the beacon now comes first. The first also pauses before the decision | The checks are the same |
 | A season's `orders` and `commands` | A gateway may withdraw an order to a rover that has left. A refusal is known by its present words | Both follow the product: the first is new, and the words had changed |
+| `runs_on_another_fence_never_overlap_…` | A new timetable ends where the last begins, where it began at that one's end | New timetables go earlier |
 | A season's `in-force` | A fault excuses a late theft from the start of its wait, where it did from the end | The theft is now signed and spread then. **Looser** for the faults of that wait |
 | `a_fence_that_loses_every_disk_at_night_…` | A dead rover alone has the last run, where no rover had it | That fence now recovers with no force, which a new test checks |
 | `search --changes`, and a season's `lacks_epoch` | A fleet is calm only once every station has committed the last run. On a fence a missed change excuses only a station that was cut off while the runs moved | Stricter. Seed 3459 began its calm check while a relay waited out a wrong clock |
@@ -92,7 +93,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `keeps_state`, and `check`'s states and coordinator | A run with no members takes no step. On a fence, a run that nobody told may have taken none | Such a step must now be missing. `check` holds the state exactly if every rover was off |
 | Who is owed a run in `cluster`'s record, and in `faults merge` | A station that was away as an epoch began is owed nothing until it has had one whole run in reach, or six for a relay. An epoch begins after its commit, and `faults host` hands it over without `--catch-up` | **Looser in `cluster`,** which had no such excuse and played no such case. The other two judges had it. A rover that was there for the commit has none |
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
-| `a_night_frees_no_site_…`, `a_coordinator_sits_through_…`, `a_relay_that_misses_the_roll_call_…` | A wiped rover enters the runs that count nobody. The last plays to the verdicts, where it played two blocks | A rover no longer tells a run that none entered, which the first now checks too. The beacon is in those blocks |
+| `a_night_frees_no_site_…`, `a_coordinator_sits_through_…` | A wiped rover enters the runs that count nobody | A rover no longer tells a run that none entered, which the first now checks too |
 | `a_relay_s_disk_shows_no_tally_…` | Against a twin with no rover on, it leaves out one byte | **Looser** by that byte, which says since when no rover has entered. The sealed proposal's open rows say the same |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |

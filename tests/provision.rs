@@ -169,7 +169,7 @@ fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
             !roster(dir, last).retired.contains(relay) && run(dir, &line).status.success()
         };
         (40..50).find(retires).unwrap();
-        assert_eq!(air(out).start, air(last).end);
+        assert_eq!(air(out).end, air(last).start);
     };
     retire_a_relay("same", 10, "second");
     retire_a_relay("second", 11, "third");

@@ -169,15 +169,48 @@ fn a_change_that_a_rover_has_kept_while_it_was_off_gives_way_to_a_theft() {
     assert_eq!(fleet.result(0, 9)["sum"], 255 - 8);
 }
 
+/// Rover 6 holds the first as a command, and rover 7 has heard of neither.
 #[test]
-fn a_rover_that_is_two_epochs_behind_for_the_last_run_of_one_is_in_the_first_of_the_next() {
+fn rovers_that_are_two_epochs_behind_are_counted_at_once_beside_relays_that_are_one_behind() {
     let mut fleet = in_the_field();
     fleet.stations.remove(&7);
-    let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
+    let first = fleet.change("stolen fleet 3");
+    fleet.play_through(2);
+    fleet.stations.remove(&6);
+    let run = fleet.see_through(3, &first);
+    let stale = ROVERS + 1..ROVERS + 3;
+    fleet.stations.retain(|id, _| !stale.contains(id));
     fleet.change("stolen fleet 4");
-    fleet.play_through(run + 1);
-    fleet.start_station(7);
-    fleet.play(run + 2..=run + 3);
-    let sums = [run + 2, run + 3].map(|run| fleet.result(7, run)["sum"].take());
-    assert_eq!(sums, [255 - 8, 255 - 8 - 16]);
+    fleet.play(run + 1..=run + 2);
+    stale.chain(6..8).for_each(|id| fleet.start_station(id));
+    fleet.play_through(run + 3);
+    let result = fleet.result(0, run + 3);
+    assert_eq!(
+        json!([result["sum"], result["relays_down"]]),
+        json!([255 - 8 - 16, []])
+    );
+}
+
+#[test]
+fn a_fence_that_loses_its_power_at_any_point_of_the_vote_on_a_change_commits_the_next_run() {
+    use quiet_mesh_core::PhaseKind::{Count, Decision, Delivery};
+    for kind in [Count, Decision, Delivery] {
+        let mut fleet = in_the_field();
+        fleet.change("stolen fleet 3");
+        fleet.play_through(2);
+        let timing = quiet_mesh_core::Timing::of(&fleet.roster("fleet").class);
+        let slot = (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+        let (run, slot) = (3, slot.unwrap());
+        let mut air = Control::connect(&fleet.dir().join("air"), LONG).unwrap();
+        let time = quiet_mesh_core::Time::At { run, slot };
+        assert!(
+            air.hold_at(time)
+                .and_then(|_| air.wait_until(time, LONG))
+                .unwrap()
+        );
+        (ROVERS..fleet.stations.len()).for_each(|id| fleet.restart(id));
+        fleet.play(3..=5);
+        assert_eq!(fleet.result(0, 4)["season_sum"], 255, "{kind:?}");
+        assert_eq!(fleet.result(0, 5)["sum"], 255 - 8, "{kind:?}");
+    }
 }

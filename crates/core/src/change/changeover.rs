@@ -111,7 +111,10 @@ impl Changeover {
     }
 
     /// Goes on as `next`, in another epoch.
-    pub fn succeed(&mut self, next: Changeover) {
+    pub fn succeed(&mut self, mut next: Changeover) {
+        if let Some((courier, earlier)) = next.courier.as_mut().zip(self.courier.take()) {
+            courier.succeed(earlier);
+        }
         // The operator gives a rover its own again, so that it knows to hand that in.
         let own = self
             .follower

@@ -47,6 +47,19 @@ impl Inbox {
         self.first_hand.iter().filter(|it| it.has_begun)
     }
 
+    /// Takes the place of that of the epoch before `own`.
+    pub fn succeed(&mut self, earlier: Inbox, own: Serial) {
+        let later = earlier
+            .first_hand
+            .into_iter()
+            .filter(|it| it.has_begun && it.serial > own);
+        for pieces in later {
+            self.first_hand.retain(|it| it.serial != pieces.serial);
+            self.first_hand.push(pieces);
+        }
+        self.first_hand.truncate(MAX_GATHERINGS);
+    }
+
     pub fn forget(&mut self, held: Serial) {
         self.first_hand.retain(|it| it.serial != held);
         self.hearsay.take_if(|it| it.serial <= held);
@@ -55,8 +68,14 @@ impl Inbox {
     /// Enough pieces of an announcement. One of an epoch that has begun waits until the run `is_over`.
     pub fn take(&mut self, is_over: bool) -> Option<Pieces> {
         let is_ready = |it: &Pieces| it.are_enough() && (is_over || !it.has_begun);
-        match self.first_hand.iter().position(is_ready) {
-            Some(place) => Some(self.first_hand.remove(place)),
+        // A relay that has missed a change still sends the epoch before.
+        let ready = self
+            .first_hand
+            .iter()
+            .enumerate()
+            .filter(|it| is_ready(it.1));
+        match ready.max_by_key(|it| it.1.serial) {
+            Some((place, _)) => Some(self.first_hand.remove(place)),
             None => self.hearsay.take_if(|it| it.are_enough()),
         }
     }

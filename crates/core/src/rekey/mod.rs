@@ -135,6 +135,11 @@ impl Courier {
         }
     }
 
+    /// The same from the courier of the epoch before, whose beacons may have brought a later one too.
+    pub(crate) fn succeed(&mut self, earlier: Courier) {
+        self.inbox.succeed(earlier.inbox, self.serial);
+    }
+
     /// Passes on the `next` epoch's announcement from now on, and no other.
     pub fn pass_on(&mut self, next: Option<Fountain>) {
         let serial = next.as_ref().map(|it| it.serial);
