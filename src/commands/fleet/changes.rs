@@ -42,6 +42,9 @@ impl EpochDifference {
                 _ => format!("`{key}` was {} and is {value}", was[key]),
             }));
         }
+        let (was, is) = (last.class.reports, next.class.reports);
+        (difference.settings)
+            .extend((was != is).then(|| format!("`reports` was {was} and is {is}")));
         let is_fixed = |it: &Roster, id| {
             it.fence
                 .iter()

@@ -278,6 +278,9 @@ impl Provision {
                 last.epoch
             ));
         }
+        if roster.camp.is_some() && !self.over_the_air {
+            steps.push(format!("Give {out}/camp-key to base camp's gateways, and keep it out of every station's folder."));
+        }
         if self.without_old_quorum {
             steps.push(format!(
                 "Epoch {0} needs no quorum of epoch {1}. It goes on from the latest run that its own rovers have saved, so any later one that the others have committed is undone: its inputs, state and orders. Stop those others first, or both commit runs of the same numbers.",

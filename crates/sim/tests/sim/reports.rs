@@ -7,7 +7,7 @@ use quiet_mesh_core::reports::{
     Acknowledgement, Assembler, CampKey, Condition, Position, Progress, Queued, Record, RecordFate,
     RecordRefusal, Reporter,
 };
-use quiet_mesh_core::{Census, Event, PhaseKind, Plan, Run, Slot, StationId};
+use quiet_mesh_core::{Census, Event, PhaseKind, Plan, Role, Run, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
@@ -156,8 +156,12 @@ impl Gateway {
 
 #[test]
 fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
-    for bytes in [16, 128, 3_800] {
-        let mut crew = Crew::new(&canyon(30, 3_000.0, 1), bytes, &[29]);
+    // The last rover is parked.
+    let mut scenario = canyon(29, 3_000.0, 1);
+    scenario.stations[29].role = Role::Rover;
+    scenario.fit_fence().unwrap();
+    for (bytes, camp) in [(16, 0), (128, 29), (3_800, 0)] {
+        let mut crew = Crew::new(&scenario, bytes, &[camp]);
         (0..30).for_each(|id| crew.submit(id, "k", vec![id as u8; 5]).unwrap());
         crew.play(&mut ());
         for id in 0..30 {
@@ -166,7 +170,7 @@ fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
                 ..condition(id)
             };
             assert_eq!(
-                crew.gateways[&29].conditions.get(&id),
+                crew.gateways[&camp].conditions.get(&id),
                 Some(&waiting),
                 "{bytes}"
             );
@@ -175,7 +179,7 @@ fn a_position_takes_one_run_and_a_short_record_is_delivered_in_two() {
         crew.play_until(2, |it| {
             (0..30).all(|id| it.fate(id, "k") == RecordFate::Delivered)
         });
-        assert!((0..30).all(|id| crew.gateways[&29].records[&id][0].data == [id as u8; 5]));
+        assert!((0..30).all(|id| crew.gateways[&camp].records[&id][0].data == [id as u8; 5]));
         assert_eq!(crew.sim[0].decision(0).unwrap().result["count"], 30);
     }
 }
@@ -339,7 +343,7 @@ fn a_rover_that_restarts_between_all_runs_loses_no_time() {
 #[test]
 fn reports_need_a_path_and_no_quorum() {
     let scenario = canyon(40, 12_000.0, 1);
-    let west = scenario.west_to_east(quiet_mesh_core::Role::Rover);
+    let west = scenario.west_to_east(Role::Rover);
     let (mut crew, relays) = (Crew::new(&scenario, 64, &[west[3]]), relays(&scenario));
     relays[relays.len() / 3..]
         .iter()
