@@ -132,8 +132,13 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
     assert_eq!(camp.records, whole);
 
     fleet.write("full", &"x".repeat(65_536));
-    (0..16).for_each(|_| _ = fleet.run("submit fleet/station-2 --record full"));
-    fleet.refuses("submit fleet/station-2 --record full", "the queue is full");
+    for key in (0..15)
+        .map(|it| format!(" --key {it}"))
+        .chain(["".into(), "".into()])
+    {
+        fleet.run(&format!("submit fleet/station-2 --record full{key}"));
+    }
+    fleet.refuses("submit fleet/station-2 --record long", "the queue is full");
     let key = fs::read(fleet.dir().join("fleet/camp-key")).unwrap();
     let files = std::process::Command::new("tar")
         .args(["-cC", "fleet", "station-0"])

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{Client, Error, NewRecord, RecordFate, RecordReport};
 use quiet_mesh_core::reports::MAX_RECORD_LEN;
 
-use super::{Limit, key_option, remark};
+use super::Limit;
 
 pub(super) fn read(file: &Path, key: Option<String>) -> Result<NewRecord> {
     let (mut data, name) = (Vec::new(), file.display());
@@ -20,11 +20,8 @@ pub(super) fn read(file: &Path, key: Option<String>) -> Result<NewRecord> {
         data.len() <= MAX_RECORD_LEN,
         "{name} is too long: a record is at most {MAX_RECORD_LEN} bytes"
     );
-    let key = key.or_else(|| {
-        let key = format!("{:016x}", rand::random::<u64>());
-        remark(format!("offering the record with {}", key_option(&key)));
-        Some(key)
-    });
+    // A random one would make a second record of a repeat.
+    let key = key.or_else(|| Some(blake3::hash(&data).to_hex()[..32].to_owned()));
     Ok(NewRecord { key, data })
 }
 

@@ -126,7 +126,7 @@ fn lines(
         (
             "reports",
             format!(
-                "{} records of {} bytes wait, and base camp has {heard}",
+                "{} waiting ({} bytes), and base camp has {heard}",
                 it.waiting, it.waiting_bytes
             ),
         )
