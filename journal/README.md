@@ -342,6 +342,7 @@ These apply to a fleet with no fence.
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
 - [A theft lost a race with a run](bugs/a-theft-lost-a-race-with-a-run.md)
+- [A copy that slept reported no clone](bugs/a-copy-that-slept-reported-no-clone.md)
 - [A detour deafened the root](bugs/a-detour-deafened-the-root.md)
 - [A sealed length showed true ids](bugs/a-sealed-length-showed-true-ids.md)
 - [The losses that had only been read, played](bugs/the-table-of-losses-played.md)

@@ -8,6 +8,7 @@ stood twice. We missed by far, as [three earlier passes](a-third-search-for-line
 | Method | Found |
 |---|---|
 | Every public function, constant, field and variant marked `#[deprecated]`, to see who uses it | One with no user, but for a client's builders. Others that only tests use, most of them a library's way in |
+| The same after the next seven redesigns had landed | One more with no user |
 | The same, for what only `search` and its models use | `chain::in_force` and `is_wanted`, left from epochs that began by the clock |
 | Parameters that every caller gives one value, and variants that are only matched | Nothing dead |
 | Each command's `--help` against the manual, for a design that lost and kept its switch | None |
@@ -32,7 +33,7 @@ stood twice. We missed by far, as [three earlier passes](a-third-search-for-line
 | The channel's handling of a period that changes, about 140 lines with its tests | A straggler or a waiting epoch of 0.14.0 can still have another period |
 | The rest of the chain model, in which epochs begin by the clock | An epoch by hand still does, and the model holds `Epoch::draft` to joint consensus |
 | The three models of `search/tests` | One plays real nodes, one the rovers' vote across epochs, and one the relays' vote. They share two functions on bit sets |
-| `faults copies`, `nodes` and `day`, 576 lines that no part of CI plays | The manual names them. `copies` also finds something: in 16 of its 84 cases an overtaken copy reports no clone, here and on 0.14.0 |
+| `faults copies`, `nodes` and `day`, 576 lines that no part of CI plays | The manual names them, and `.ci/deep` now plays the first and the last. `copies` [found a bug](bugs/a-copy-that-slept-reported-no-clone.md) |
 | Each test file's own imports, and struct literals that take several lines | Folding them would lower the count, and leave as much to understand |
 
 **Wrong guess, for the fourth time:** that redesigns leave their predecessors behind. Each had deleted its own. What is left of old designs is there to open old data.

@@ -192,7 +192,7 @@ fn a_station_that_wakes_after_its_copy_was_counted_keeps_the_copys_tally() {
         }
         turns.stations[X] = sleeper;
         commit(turns, &[], 2, &[15]);
-        assert!(!is_recovering(turns));
+        assert!(!is_recovering(turns) && turns.has_reported(X), "{wakes_in}");
     }
 }
 

@@ -27,6 +27,8 @@ pub(crate) struct Keeper {
     pub id: StationId,
     pub log: Log,
     pub standing: Standing,
+    /// The epoch and the term in which this start was last granted the row. A sleep does not forget it.
+    pub granted: Option<(u32, Run)>,
     /// The session of the next input. Salts follow from it.
     pub session: u64,
     /// No other start has taken an input with this first run or a later one.
@@ -105,6 +107,7 @@ impl Keeper {
             id,
             log,
             standing: Standing::Owner(0, 0),
+            granted: None,
             sole_from: Run::MAX,
             was_put_back: false,
             has_failed: false,
@@ -351,6 +354,7 @@ impl Keeper {
             });
             let salt = sight.claim.map_or(salt, next_salt);
             (self.standing, self.was_put_back) = (Standing::Owner(sight.row.term(), salt), false);
+            self.granted = Some((self.fleet.epoch(), sight.row.term()));
         }
         if outcome.counted.is_some() || outcome.recovery.is_some() {
             outcome.fields = fields.iter().map(|it| it.name.clone()).collect();
@@ -385,12 +389,13 @@ impl Keeper {
             && (sight.claim == Some(salt) || is_counted && self.log.has_row(sight))
     }
 
-    /// Whether another start has written or claimed the row in a run that this log entered too. In an
-    /// earlier epoch, that may have been other hardware.
+    /// Whether another start has written or claimed the row in a run that this log entered too, or has taken it
+    /// from this very process. In an earlier epoch, that may have been other hardware.
     fn shows_copy(&self, sight: &Sight, is_own: bool) -> bool {
         let (row, epoch) = (sight.row, self.fleet.epoch());
+        let is_taken = (self.granted).is_some_and(|it| it.0 == epoch && it.1 < row.term());
         let mut stints = self.log.stints.iter().filter(|it| it.epoch == epoch);
-        stints.any(|it| {
+        let has_met = stints.any(|it| {
             let is_outclaimed = match it.writer {
                 Writer::Term(_) => {
                     it.has_run(row.claimed) || it.has_run(row.name.term.checked_sub(1))
@@ -400,7 +405,8 @@ impl Keeper {
                 }
             };
             is_outclaimed || !is_own && it.has_run(row.name.run)
-        })
+        });
+        has_met || is_taken && !is_own
     }
 }
 
