@@ -143,6 +143,8 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an input called lost that was counted", "delivered", counted_twice
     epoch = {"type": "epoch", "epoch": 9, "first_run": calm, "retired": []}
     yield "an epoch that never arrives", "epoch", with_event(epoch)
+    overdue = {"epoch": 0, "due": 0, "first_run": record.summary["runs"]}
+    yield "an epoch that begins many runs late", "in-force", with_event(epoch | overdue)
     retired = {"first_run": run, "retired": list(rovers)}
     yield "a retired rover that reads a result", "epoch", with_event(epoch | retired)
     delivered = next(

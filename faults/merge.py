@@ -91,7 +91,8 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     epochs = [it for it in lines if it["type"] == "epoch"]
     commits = [it["last_commit"] for it in lines if it["type"] == "status" and it["last_commit"]]
     for epoch in epochs:
-        # It begins after the run that commits it, which may be late.
+        # It begins after the run that commits it, which may be late. `verify` judges by how much.
+        epoch["due"] = max(epoch["first_run"], timeline.latest(epoch["t"])["run"] + 2)
         earlier = (it["run"] + 1 for it in commits if it["epoch"] < epoch["epoch"])
         epoch["first_run"] = max([epoch["first_run"], *earlier])
     # A retired rover is silent for good.

@@ -92,6 +92,10 @@ def judge_epoch(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> N
     epochs = [it for it in record.events if it["type"] == "epoch"]
     for epoch in epochs:
         first = epoch["first_run"]
+        owed = (it["run"] for it in record.events if it["type"] == "joined" and it["stations"])
+        late = [it for it in owed if epoch.get("due", first) <= it < first]
+        verdict.figures["owed runs that an epoch was late"] += len(late)
+        verdict.require(len(late) <= 2, "in-force", None, first, f"late by runs {late}")
         later = [it for it in epochs if it["epoch"] >= epoch["epoch"]]
         last = {it["station"]: it for it in record.events if it["type"] == "status"}
         for station in (rovers.keys() | last.keys()) - set(epoch["retired"]):

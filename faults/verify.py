@@ -304,7 +304,12 @@ def judge_progress(
         run = event["run"]
         if fence:
             here = {it: (fence[it], held[it]) for it in parts[run]}
-            is_owed, has_places = fence_owes(rovers, len(fence), here, run, event["stations"])
+            blank = sum(
+                any(held[id] <= it.run < run and not it.kept_log for it in relay.losses)
+                for id, relay in fence.items()
+            )
+            served = event["stations"]
+            is_owed, has_places = fence_owes(rovers, len(fence), here, run, served, blank)
             if run in decisions or (is_owed and not event["stations"]):
                 held |= dict.fromkeys(here, run)
         else:
@@ -360,8 +365,10 @@ def fence_owes(
     here: dict[int, tuple[Rover, int]],
     run: int,
     served: list[int],
+    blank: int,
 ) -> tuple[bool, bool]:
-    """Whether the voters that are `here`, each with its last commit, owe a commit, and members."""
+    """Whether the voters that are `here`, each with its last commit, owe a commit, and members. So many
+    of all the voters are `blank`."""
     sound, keepers, has_last_run = 0, 0, False
     for relay, held in here.values():
         since = [it for it in relay.losses if held <= it.run < run]
@@ -373,7 +380,8 @@ def fence_owes(
     quorum = quorum_of(voters)
     has_keeper = keepers > voters - quorum
     are_all_here = len(here) == voters and (has_keeper or len(served) == len(rovers))
-    return (len(here) if has_last_run or are_all_here else sound) >= quorum, has_keeper
+    owes_commit = (len(here) if has_last_run or are_all_here else sound) >= quorum
+    return owes_commit, has_keeper or 2 * blank <= voters
 
 
 def can_commit(rovers: dict[int, Rover], run: int, joined: list[int]) -> bool:

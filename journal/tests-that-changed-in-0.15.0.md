@@ -16,6 +16,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | Two planted bugs of the vote, the known issue of third starts, and `a_lone_rover_…` | A scripted test finds the two, where the search did not. The known issue plays 60 seeds for one. The lone rover changes over before its next run | **The first two are looser.** The third asserts the same, with no race |
 | A season's `is_cut_off` | It excuses a rover that is no member during any fault of the whole fleet | **Looser** than its purpose, which is a break that leaves a rover with no cell |
 | Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** so a scripted history on a fence does, nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
+| Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
 | `a_fleet_of_0_14_0_whose_run_took_several_periods_…` | Its fleet, from the real 0.14.0, has orders and a period of 36 s | Its control failed: a third block of raises made a fresh choice 27 s too. A fresh choice for this fleet is 33 s |
 | The firmware's mishap `no_time` | Once the fix is back it waits 4 s, as after any start, where it waited 2 | **Looser.** The board needs two pulses and a line, and the bench allows 4 s for that elsewhere. It probably drops a line that comes with its second pulse, but that is not traced. What it asserts with no time, and of the results afterwards, is the same |
 | `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |
@@ -96,6 +97,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_night_frees_no_site_…`, `a_coordinator_sits_through_…` | A wiped rover enters the runs that count nobody | A rover no longer tells a run that none entered, which the first now checks too |
 | `a_relay_s_disk_shows_no_tally_…` | Against a twin with no rover on, it leaves out one byte | **Looser** by that byte, which says since when no rover has entered. The sealed proposal's open rows say the same |
 | A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
+| A season's `in-force` | A change may be late by one run for each that did not commit, and for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
 | Four known issues in `search/tests/seeds.rs` | Three have other seeds, since a fence's seeds draw other histories. That of the first run after a storm is gone: 250 seeds counted 1,703 of 1,703 | Its sweep of 100 seeds is now held to progress too. The fenced seeds of `the_seeds_that_once_failed_pass` **no longer play the histories that they were kept for** |
@@ -129,7 +131,6 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `second_crossings_do_not_reach_into_…` | Only its name, now `second_crossings_cost_no_more_air_…` | The same assertions |
 | `a_change_warns_if_the_fleet_has_lost_its_quorum_…`, `a_replacement_that_leaves_no_quorum_…` | They play on the dense fence, since half of the thin one does not serve their rover | The same assertions |
 | `a_move_is_repeated_in_announcements_…` | **Looser.** The long announcement must be 250 bytes longer, where it was 300. A thin fence's move has fewer relays to state | It is 294 longer |
-| `a_theft_takes_force_once_the_only_station_that_has_it_is_back` | **Looser.** A theft that a relay brings back may be one run late. It was in three tries of ten on the last build, which is a known issue | A rover's must still be on time |
 | `test_an_order_gets_a_last_word_at_hardware_that_is_shut_out` | The sender is cut off for four runs, where the addressee was dead. With one of four dead and one replaced, no run could commit the change | The same assertions |
 | `search/tests/chain`: `no_run_is_lost_to_changes_in_a_row`, `a_theft_waits_for_no_change`, `a_theft_overtakes_a_planned_season`, and the bug planted in `chain::in_force` | Removed. In `no_run_is_lost_to_rovers_in_crates` an epoch now reaches every machine that is on after one run | They checked how announcements took turns by the clock, in `Chain::earliest_start_ns` and `in_force`, which no station or command called. `search/tests/changes.rs` and `tests/epochs/stolen.rs` play changes in a row and thefts on the real code. The case that stays still fails with each of its two broken rules |
 | `check`, on `delivered` | It also takes an addressee's outcome that has the order in `received` | The order is then on that disk, which is what `delivered` says. The run must still have carried it, and a received order must have been sent. Three stories pin that |
@@ -173,7 +174,7 @@ It did not read the firmware's tests, the pages' tests, most unit tests inside `
 | `a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_…` and `a_start_while_it_was_shut_out_…` are gone, but a theft that drops a retirement reaches the same state. Played once, such a rover was back in the second run after it came into reach | Restore both with a theft |
 | `an_epoch_that_0_2_0_made_by_hand_gives_up_its_number`, and its twin for 0.3.0, are gone | Restore them, or show that the tests of those releases' take-backs cover them |
 | `a_misled_rover_that_overhears_…` was changed after it failed with a rest, for a cause that is not known | Trace it |
-| Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. `.ci/deep` has no `search --changes` | Run `.ci/deep` before a release, with that added |
+| Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. | Run `.ci/deep` before a release |
 
 The move of the hiding twins may also take a fourth run. The other rows of the first table that were read are as they say.
 
@@ -188,26 +189,31 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 
 ### Weaker, worst first
 
-Since this reading, the theft's known issue, both judges of `follows` and `all_commit` have had the edits below, and the page on progress names the missed change. The rest stand.
+These are left. [The others were restored](#restored).
 
 | What | Has a row | The edit that restores it |
 |---|---|---|
-| **A known issue was closed with no fix.** `known_issue_a_theft_takes_three_runs_though_…` asked for `first_run == 5`. Its successor, `…_takes_three_runs_in_all`, plays the same history and asserts 6, which is the fourth run | It reads as mended | Put the known issue back in `tests/epochs/stolen.rs`, and take `and_takes_three_runs_in_all` out of the name |
-| **A leak check no longer plays its case.** `a_relay_that_is_paused_as_an_epoch_begins_…` pauses the relay after the decision. Paused before it, the relay plays a run on old keys | Yes | Give the phase to `play`, and keep `PhaseKind::Count` as a `known_issue_` test |
-| **A test that failed three tries of ten got one more run,** for a cause that is not traced: `a_theft_takes_force_once_the_only_station_…`, in a later commit | Yes | Remove `is_late`, and play the relay's case as a test of its own until it is traced |
-| **Two judges of `follows` excuse more than the promise.** Once a quorum of relays have lost their disks, one disk that was put back excuses an undone run that a rover outside the members has kept. The promise allows 5%. The search draws that mix only when it is reckless | No | In `check/src/season.rs`, `put_back <= spare` for `put_back == 0`. In `faults/verify.py`, `is_hidden = len(put_back) > spare` |
 | **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ |
-| **`faults merge` moves an epoch's first run to whenever it began,** with no limit. A retired rover may read results until then, and only an epoch that never begins fails | Not as looser | Fail if more than two owed runs lie between the signed `first_run` and the moved one |
-| **Tests that ask only for a commit now pass on a run with no members:** `all_commit` in `lost_runs.rs`, and `a_replacement_that_leaves_no_quorum_…`, which asserted a count | No | In `all_commit`, require that under half of the rovers are excluded. In the other, `["count"].as_u64() > Some(0)` |
-| **`search --changes` checks the tallies before its last change,** where it did so after, so neither that change nor a forced one can lose an input. It no longer asks whether an epoch that rests began early, and a rest that some stations play passes | No | In `changes/mod.rs`, call `check_tallies` after `check_calm_change` too, with the rovers back on, and ask `any(has_committed)` of a rested run. In `world.rs`, replace `fleet.rest() == 1` by a bound that allows for the parent's rest |
 | **Three controls of leaks are coarser,** and none shows that the default's kind of fence can fail over 500 runs. `fixed-calls` and `no-noise` act in every open cell | Yes | Find a thin fence that fails, by its `bears`. In `shapes/placer.rs`, name the one fence in the place of `any` |
-| **A season's `in-force` has no limit after one failed run,** and allows a run for each relay that fails in mid-run. `progress` still owes nothing while two relays are away, which is now more often, and no least share must be owed | In part | In `was_hindered`, drop `has_failed`, and add the failed runs to `lost`. Require a share of owed runs, as `faults day` does |
-| **Members are not owed once the blank and the absent relays together are a quorum,** though the page excuses only "most relays have lost both their files". With a bare quorum there, just over 5% are enough | In part | In `check/src/quorum.rs` and `fence_owes`, give `Debt::Commit` only if `2 * blank > voters` |
-| **The floods of `gaps.rs` give the flooded relays no vote,** which no real fleet can arrange | Yes | Use `fleet(scenario)` for each flood that leaves a quorum |
-| **The coarse model checks no longer strike before the gather** | No | In `model/bounds.rs`, add `Gather` to `is_key` |
-| **The live page's first cluster plays the fence of 11 colours** | No | In `.ci/steps/live-page`, drop `--colours 11 --reach 1500 --bears 0.14` |
-| `a_station_names_the_relay_to_mend_…` compares `rovers_heard` with the same answer's list, where it pinned a number | It says the same | Assert `heard.len() == 4` |
-| `outlives_deaths_in_the_gather` no longer asserts that every rover is served, so its known issue can fail for another cause | No | Assert `served` again, for the piece that has the voters |
+| A season's `in-force` allows a run for each relay that fails in mid-run, and any number if the command's station or the whole fleet was struck. `progress` owes nothing while two relays are away | In part | Excuse only a relay that held the change. Work out from the fence's places whom two relays serve |
+| **The live page's first cluster plays the fence of 11 colours.** On the default fence it passed, but its flood then left no relay running and unheard, so the last part timed out | No | Give the flood a scenario of its own |
+| **The coarse model checks no longer strike before the gather.** With it `relays_that_lose_their_disks` passed. One deep case was stopped after 164 s of CPU and 3.9 GB, so the cost to CI is not known | No | In `model/bounds.rs`, add `Gather` to `is_key`, and time `.ci/steps/model-check` |
 
 Four more changes have no row, and weaken no rule. `free_relays` lets a move take one more epoch, to pass the vote on. A season's crew keeps old hardware until rival changes are settled.
 `plant-bugs` takes any failed seed of `search --changes` for a catch. The audit's parts of a run are three of the contests and the blobs, since the poll is gone.
+
+### Restored
+
+Each of these passed at once, so none had been hiding a bug that is still there.
+
+| Check | Now |
+|---|---|
+| A theft that a relay brings back | It must be on time. It was in every one of 41 tries, where three of ten had been late. What mended it is not traced |
+| A relay that is paused as an epoch begins | It is paused before the decision too |
+| A theft behind another change, both judges of `follows`, and `all_commit` | They have their earlier rules |
+| `faults verify` | An epoch may be late by two owed runs at most, from its signed first run or two after its handover. It has a control |
+| A season | A failed run excuses one run of lateness, and not any number. Half of the runs must be owed, with a control: eight plays owed 68 to 100%. A rover that is no member is cut off only during a break |
+| `search --changes` | It checks the tallies after its last change too, with a night's rovers back on. No station may commit a rested run, and an epoch that rests may not begin early |
+| `check` | Members are owed unless most voters are blank, as the promise says. 400 seeds of `search --cells` passed. `fence_owes` in `faults/verify.py` has the same rule |
+| The floods of `gaps.rs` | Every relay votes, unless the flood would take the quorum |
+| `a_replacement_that_leaves_no_quorum_…`, `a_station_names_the_relay_to_mend_…`, `outlives_deaths_in_the_gather` | They assert a count, three rovers heard, and that the voters' piece serves every rover. The reading had guessed four |

@@ -317,7 +317,8 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
         json!(told),
         json!(["too-few-relays", heard.len(), stations.len() - 6])
     );
-    assert!(!heard.is_empty() && abort["relays_heard"] == stations.len() - 6);
+    assert_eq!(heard.len(), 3);
+    assert_eq!(abort["relays_heard"], stations.len() - 6);
     dir.says("result fleet/station-0 --run 5", &["no result, but"]);
     dir.says(
         "status fleet/station-1",

@@ -252,6 +252,8 @@ class Forger:
                     "progress",
                     self.changing(reports.__contains__, status="aborted"),
                 )
+        cut = {"type": "fault", "target": "fleet", "kind": "cut", "t": 0, "at": 0}
+        yield "a season that owes no run", "tested", self.adding(cut)
         for it in self.one("report", lambda it: it["status"] == "committed"):
             heard = self.replacing(it, abort={"heard": [it["station"]]})
             yield "a commit with a list of who was heard", "heard", heard

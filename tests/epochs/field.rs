@@ -301,11 +301,10 @@ fn a_theft_takes_force_once_the_only_station_that_has_it_is_back() {
     for via in [5, ROVERS] {
         let (fleet, mut command) = after_a_theft_that_reached_only(via);
         fleet.run("steer air heal");
-        // One run spreads it, and the next commits it. A relay's may take two to spread: a known issue.
+        // One run spreads it, and the next commits it.
         fleet.play(5..=9);
-        let is_late = via == ROVERS && fleet.result(0, 7)["count"] == ROVERS;
         (5..=6).for_each(|run| assert_eq!(fleet.result(0, run)["count"], ROVERS));
-        for run in 7 + u64::from(is_late)..=9 {
+        for run in 7..=9 {
             let result = fleet.result(0, run);
             assert_eq!(result["sum"], 255 - 8, "via {via}");
             assert_eq!(result["relays_down"], json!([]));
@@ -363,7 +362,7 @@ fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so
     let cut = (ROVERS + quorum.as_u64().unwrap() as usize..=last).map(|it| it.to_string());
     fleet.run(&format!("steer air cut {}", Vec::from_iter(cut).join(" ")));
     fleet.play_through(2);
-    assert!(!fleet.result(0, 2).is_null());
+    assert!(fleet.result(0, 2)["count"].as_u64() > Some(0));
     fleet.refuses(
         &format!("fleet replace fleet {ROVERS} {VIA}"),
         "commit this until 1 of",

@@ -120,7 +120,11 @@ impl FenceVotes {
         let are_all_here = here().count() == voters.len()
             && (has_keeper || rovers.len() == facts.rovers_known(run));
         let counts = |&id: &StationId| has_last || are_all_here || !is_behind(id);
-        match (here().filter(counts).count() >= quorum, has_keeper) {
+        let are_most_blank = 2 * voters.iter().filter(|&&id| is_blank(id)).count() > voters.len();
+        match (
+            here().filter(counts).count() >= quorum,
+            has_keeper || !are_most_blank,
+        ) {
             (false, _) => Debt::Nothing,
             (true, false) => Debt::Commit,
             (true, true) => Debt::CommitAndPlace,

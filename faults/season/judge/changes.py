@@ -57,18 +57,26 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
             it: record.members.get(it, set()) - {change["station"]} for it in (first_run - 1, *late)
         }
         lost = {it for it in others if len(others[it]) < quorum_of(len(record.roster(it)))}
-    is_in_time = len(late) <= len(lost) or was_hindered(record, change["via"], since, first_run)
+    lost |= failed_runs(record, since, min(change["began"], max(record.epochs) + 1))
+    is_in_time = len(late) <= len(lost) or was_struck(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
     if change["kind"] == "stolen" and record.relays and not change.get("has_waited"):
         before = [it for it in range(math.ceil(change["at"]), first_run) if not record.rests_in(it)]
         verdict.require(len(before) <= 2, "in-force", via, first_run, f"slow: {change}")
 
 
-def was_hindered(record: Record, via: str, since: float, until: float) -> bool:
-    own = record.faults_of("station", id_of(via), since, until)
+def failed_runs(record: Record, since: float, until: float) -> set[int]:
     runs = (it for it in range(int(since), math.ceil(until)) if not record.rests_in(it))
-    has_failed = any(it not in record.epochs for it in runs)
-    return bool(own or has_failed or record.faults_of("fleet", None, since, until))
+    return {it for it in runs if it not in record.epochs}
+
+
+def was_struck(record: Record, via: str, since: float, until: float) -> bool:
+    own = record.faults_of("station", id_of(via), since, until)
+    return bool(own or record.faults_of("fleet", None, since, until))
+
+
+def was_hindered(record: Record, via: str, since: float, until: float) -> bool:
+    return was_struck(record, via, since, until) or bool(failed_runs(record, since, until))
 
 
 def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
@@ -93,7 +101,7 @@ def may_refuse(record: Record, refusal: Line) -> bool:
         is_held = "clock is held" in errors
         if is_held or was_hindered(record, refusal["via"], refusal["since"] - 1, at):
             return True
-    if "every run will abort" in errors:
+    if "no run can commit this until" in errors:
         last = max(it for it in record.decisions if it + 1 <= at)
         return refusal["kind"] in ("replace", "retire") and bool(record.decisions[last].excluded)
     if "might never commit" in errors:
@@ -108,7 +116,8 @@ def is_cut_off(record: Record, via: str, at: float) -> bool:
     last = int(at) - 1
     has_quorum = all(via in record.commits.get(it, ()) for it in (last, last + 1))
     # Across a break, a rover can hear the relays and be in none of their cells.
-    has_quorum &= id_of(via) in record.members.get(last, ())
+    if any(it["kind"] == "cut" for it in record.faults_of("fleet", None, last, at)):
+        has_quorum &= id_of(via) in record.members.get(last, ())
     has_failed = not all(it in record.epochs or record.rests_in(it) for it in (last, last + 1))
     is_apart = not has_quorum and (has_failed or record.faults_of("fleet", None, last, at))
     return bool(is_apart or record.faults_of("station", id_of(via), last, at))

@@ -9,14 +9,18 @@ from ..record import LOG_LOSSES, STORE_LOSSES, Record, epoch_of, id_of
 
 KEEP_TIMETABLE = ("stolen", "replace", "season", "rename", "rest")
 RUNS_BETWEEN_SEARCHES = 6
+# The percentage of the runs that must be owed to some rover.
+LEAST_OWED = 50
 
 
 def judge_progress(record: Record, verdict: Verdict) -> None:
     began, ended = record.settings["at"], record.of_type["closing"][-1]["at"]
     # The clock starts within the fleet's first run.
-    runs = (it for it in range(int(began) + 1, int(ended)) if not record.rests_in(it))
+    runs = [it for it in range(int(began) + 1, int(ended)) if not record.rests_in(it)]
     owed = [(run, it) for run in runs for it in owed_in(record, run)]
     verdict.figures["owed commits"] = len(owed)
+    share = verdict.figures["percent of runs owed"] = 100 * len(dict(owed)) // len(runs)
+    verdict.require(share >= LEAST_OWED, "tested", None, runs[-1], "too few runs were owed")
     missed = []
     for run, machine in owed:
         if machine not in record.commits.get(run, ()):

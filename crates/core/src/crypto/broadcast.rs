@@ -147,11 +147,6 @@ impl KeyTree {
 }
 
 impl PathKeys {
-    /// The earliest epoch whose message they open.
-    pub fn epoch(&self) -> u32 {
-        self.epoch
-    }
-
     /// Moves forward to `epoch`, unless that is past, and erases what came before.
     pub fn advance_to(&mut self, epoch: u32) {
         let steps = epoch.saturating_sub(self.epoch);

@@ -74,6 +74,7 @@ pub(crate) fn play(trial: Trial) -> TrialReport {
             0 if trial.cells => storm.check_forcing(&mut world),
             _ => storm.check_calm_change(&mut world, &epoch),
         }
+        storm.check_tallies(&mut world);
     }
     *world.coverage.entry("runs").or_default() += world.run;
     *world.coverage.entry("runs committed").or_default() += world.decisions.len() as u64;
@@ -372,11 +373,20 @@ impl Storm {
                 .map(|&id| &world.stations[usize::from(id)]);
             let has_committed =
                 |it: &Station| it.host.node.last_commit().is_some_and(|it| it.run == run);
-            if staying.clone().all(has_committed) != epoch.fleet.plays(run) {
+            let is_as_due = match epoch.fleet.plays(run) {
+                true => staying.clone().all(has_committed),
+                false => !staying.clone().any(has_committed),
+            };
+            if !is_as_due {
                 world.fail("a change cost a calm fleet a run, or a resting one played");
             } else if run >= first_run && !staying.all(|it| it.epoch().serial == signed.serial) {
                 world.fail("a calm fleet was late for a change");
             }
+        }
+        off.iter()
+            .for_each(|&id| world.stations[usize::from(id)].restart());
+        if is_night && play_until_one_epoch(world, None).is_some() {
+            world.count("mornings after a change", true);
         }
     }
 

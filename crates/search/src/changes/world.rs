@@ -255,9 +255,10 @@ impl World {
             }) {
                 self.fail("two rival epochs have begun");
             }
+            // The last run of a parent that rests comes so long before.
+            let parent = epoch.parent.map(|it| &self.operator.epochs[&it]);
             if has_right_clock
-                && self.run + 1 < fleet.link().start.run
-                && fleet.rest() == 1
+                && self.run + parent.map_or(1, |it| it.fleet.rest()) < fleet.link().start.run
                 && self.stations[usize::from(id)].identity.joined != epoch.serial
             {
                 self.fail("an epoch began before its first run");

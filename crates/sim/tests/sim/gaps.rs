@@ -172,7 +172,10 @@ fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -
     all.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
     let mut tried = 0;
     let costs_rovers = |&(_, down): &(usize, &[StationId])| {
-        let mut sim = fleet_with_voters(scenario, |id| !down.contains(id));
+        // A flood that takes the quorum stops every run, so then the vote is with the relays that are left.
+        let relays = scenario.ids_of(Role::Relay).len();
+        let leaves_quorum = relays - down.len() >= quorum_of(relays);
+        let mut sim = fleet_with_voters(scenario, |id| leaves_quorum || !down.contains(id));
         down.iter().for_each(|&id| sim.crash(id));
         play_until(&mut sim, PhaseKind::Blobs);
         let mut admitted = scenario.rovers();

@@ -9,7 +9,7 @@ use quiet_mesh_sim::{Sim, player};
 
 use crate::fence::{canyon, counted, decision, fleet, fleet_with_voters, play_until, relays};
 use crate::fleets;
-use crate::roots::impair;
+use crate::roots::{impair, served};
 
 /// All rovers stand within a kilometre of the fence's western end.
 fn in_the_west() -> Scenario {
@@ -35,6 +35,13 @@ fn all_commit(sim: &mut Sim, scenario: &Scenario) -> bool {
 }
 
 fn outlives_deaths_in_the_gather(mut sim: Sim, scenario: &Scenario, struck: &[StationId]) {
+    let voters = Vec::from_iter(sim.fleet().link().voters());
+    let left = voters.iter().filter(|it| !struck.contains(it));
+    assert!(left.count() >= sim.fleet().quorum());
+    // The piece that has the voters serves every rover.
+    let mut away = relays(scenario);
+    away.retain(|it| struck.contains(it) || !voters.contains(it));
+    assert_eq!(served(scenario, &away), scenario.rovers());
     play_until(&mut sim, PhaseKind::Gather);
     struck.iter().for_each(|&id| sim.crash(id));
     let has_committed = all_commit(&mut sim, scenario);
