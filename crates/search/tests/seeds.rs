@@ -179,7 +179,12 @@ fn ailing_relays_keep_no_rover_out_for_long() {
 #[should_panic(expected = "members after a third start")]
 fn known_issue_rovers_are_members_after_storms_of_restarts() {
     let sweep = Sweep::of::<MemoryStore>(trial("--cells --own-entries --orders"), 40..100, || ());
-    assert!(sweep.passed(), "{sweep}");
+    // Their own share, since that of all members hides them if enough others are owed.
+    let share = sweep.progress["cells"].after_third_starts;
+    assert!(
+        sweep.passed() && 100 * share.done >= 99 * share.owed,
+        "{sweep}"
+    );
 }
 
 #[test]
