@@ -139,6 +139,29 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
         fleet.run(&format!("submit fleet/station-2 --record full{key}"));
     }
     fleet.refuses("submit fleet/station-2 --record long", "the queue is full");
+    let queue = fs::read_dir(fleet.dir().join("fleet/station-2/identity/records")).unwrap();
+    let places = queue
+        .flatten()
+        .flat_map(|it| it.file_name().into_string().unwrap().parse::<u64>());
+    let place = places.max().unwrap() - 1;
+    fs::remove_file(
+        fleet
+            .dir()
+            .join(format!("fleet/station-2/identity/records/{place}")),
+    )
+    .unwrap();
+    [2, 3].into_iter().for_each(|id| fleet.restart(id));
+    assert_eq!(
+        [2, 3].map(|id| fleet.alarms(id).contains("identity/records")),
+        [true, false]
+    );
+    camp.play_until(&fleet, |it| {
+        it.conditions[&2]
+            .alarms
+            .names()
+            .any(|it| it == "lost-records")
+    });
+
     let key = fs::read(fleet.dir().join("fleet/camp-key")).unwrap();
     let files = std::process::Command::new("tar")
         .args(["-cC", "fleet", "station-0"])

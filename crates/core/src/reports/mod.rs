@@ -74,17 +74,18 @@ pub struct Alarms(pub u8);
 
 impl Alarms {
     /// From the lowest bit up.
-    pub const NAMES: [&str; 6] = [
+    pub const NAMES: [&str; 7] = [
         "radio",
         "clock",
         "disk",
         "dropped-inputs",
         "recovering",
         "epoch",
+        "lost-records",
     ];
 
     /// Those that are `raised`, in that order.
-    pub fn of(raised: [bool; 6]) -> Alarms {
+    pub fn of(raised: [bool; 7]) -> Alarms {
         Alarms(raised.iter().rfold(0, |bits, &it| bits << 1 | u8::from(it)))
     }
 

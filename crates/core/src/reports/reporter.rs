@@ -63,7 +63,7 @@ type Sent = (Run, u8, Batch);
 pub enum RecordFate {
     /// It is on the rover's disk.
     Waiting,
-    /// A gateway has saved it, and all before it.
+    /// A gateway has saved it, and all before it that the rover has not lost.
     Delivered,
     /// The rover does not have it. It is always safe to hand it in again.
     Unknown,
@@ -168,6 +168,8 @@ pub struct Reporter {
     acknowledgement: Option<Acknowledgement>,
     /// Whether the last window had another gateway's answers.
     has_peer: bool,
+    /// Whether it found at its start that a record which waited may be gone.
+    pub has_lost: bool,
     /// Whether a gateway reads its windows.
     pub is_camp: bool,
     /// The latest run whose report a gateway has answered.
@@ -195,13 +197,17 @@ impl Reporter {
             gateways: BTreeMap::new(),
             acknowledgement: None,
             has_peer: false,
+            has_lost: false,
             is_camp: false,
             last_heard: None,
         };
+        let is_hole = |pair: &[Queued]| pair[0].record.point(pair[0].after) != pair[1].after;
+        let last_hole = saved.windows(2).rposition(is_hole).map(|it| it + 1);
         saved.into_iter().for_each(|queued| it.add(queued));
         let [delivered, start, end] = at
             .points
             .map(|at| it.points.iter().position(|&it| it == at));
+        it.has_lost = delivered.is_none() || last_hole >= delivered;
         it.delivered = delivered.unwrap_or(0);
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);

@@ -1,5 +1,6 @@
 //! A rover's records on its disk, one file each. They lie with the identity, so a lost or restored store loses none.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -22,26 +23,13 @@ impl Queue {
         Queue(folder.identity().join("records"))
     }
 
-    /// In their order. A file that cannot be read is left for the operator, and its record is then unknown.
-    pub fn load(&self) -> (Vec<Queued>, Progress) {
+    /// In their order, with none for a file that cannot be read. That is left for the operator.
+    pub fn load(&self) -> (Vec<Option<Queued>>, Progress) {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
-        let mut places =
-            Vec::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-        places.sort_unstable();
-        let queued = places
-            .into_iter()
-            .map(|it| self.file(it))
-            .filter_map(|file| {
-                let queued = read(&file);
-                (queued.is_none()).then(|| {
-                    log::error!("{} is damaged, so its record is not sent", file.display())
-                });
-                queued
-            });
-        (
-            queued.collect(),
-            read(&self.0.join(PROGRESS)).unwrap_or_default(),
-        )
+        let places =
+            BTreeSet::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        let queued = places.into_iter().map(|it| read(&self.file(it))).collect();
+        (queued, read(&self.0.join(PROGRESS)).unwrap_or_default())
     }
 
     /// Returns once it would outlast a power cut.

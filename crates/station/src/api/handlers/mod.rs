@@ -361,6 +361,7 @@ impl Handlers {
             status.alarms.extend(batteries.alarms(&state));
         }
         status.alarms.extend(self.clock_alarm());
+        status.alarms.extend(self.lost_records());
         status.alarms.extend(self.server_alarms.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
         if self.journal.borrow_mut().log_status(&status) {

@@ -46,8 +46,11 @@ impl Reports {
     fn open(folder: &Folder, station: StationId) -> anyhow::Result<Reports> {
         let queue = Queue::of(folder);
         let (saved, progress) = queue.load();
+        let (is_damaged, saved) = (saved.contains(&None), saved.into_iter().flatten());
+        let mut reporter = Reporter::new(station, *random_secret()?, saved.collect(), progress);
+        reporter.has_lost |= is_damaged;
         Ok(Reports {
-            reporter: Reporter::new(station, *random_secret()?, saved, progress).into(),
+            reporter: reporter.into(),
             queue,
             saving: Arc::default(),
             windows: RefCell::default(),
@@ -85,6 +88,11 @@ impl Handlers {
             waiting_bytes,
             last_heard_run: reporter.last_heard,
         })
+    }
+
+    pub(super) fn lost_records(&self) -> Option<String> {
+        let alarm = "a file of identity/records was damaged or missing when the station started: send again each record that is `unknown`";
+        (self.reports.get()?.reporter.borrow().has_lost).then(|| alarm.to_owned())
     }
 
     /// Gives the node a fresh report for its next window.
@@ -133,6 +141,7 @@ impl Handlers {
                 node.dropped > 0,
                 node.recovering && state.has_lost_store,
                 state.announcement_error.is_some() || state.shut_out.is_some(),
+                reports.reporter.borrow().has_lost,
             ]),
             waiting: 0,
         }
