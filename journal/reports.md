@@ -66,4 +66,5 @@ The quick plays count on a retry, which the window lacks, so it keeps the full o
 
 - **17% of rovers lacked the text, and base camp at a fence's end always did.** The census's text has one generation, and this has ten. The outermost relays took a generation as passed on only by their own turns, so they never left the first few. Reading the generations that a rover has gave base camp 79% there. Skipping those that all neighbours have gave it 99.9%.
 - The first API took any client's answers, of which a third read as "saved". They are now signed. The signature stays off the air, where it would add half to every row.
+- A tester found that one gateway never got the records of the other's rover. That rover seldom sends a report, and counted every window against the other gateway's patience. It also found that a damaged file of the queue raised no alarm, and that a random default key made a repeat a second record.
 - A rover kept its pads in memory, so one that restarted between runs never read an answer.

@@ -166,8 +166,8 @@ pub struct Reporter {
     /// By tag: whether each has saved the batch, and the windows since its last answer.
     gateways: BTreeMap<u16, (bool, usize)>,
     acknowledgement: Option<Acknowledgement>,
-    /// Whether the last window had another gateway's answers.
-    has_peer: bool,
+    /// The windows for which it still counts on another gateway whose answers it has heard.
+    peer_for: usize,
     /// Whether it found at its start that a record which waited may be gone.
     pub has_lost: bool,
     /// Whether a gateway reads its windows.
@@ -196,7 +196,7 @@ impl Reporter {
             sent: at.last_sent.into_iter().collect(),
             gateways: BTreeMap::new(),
             acknowledgement: None,
-            has_peer: false,
+            peer_for: 0,
             has_lost: false,
             is_camp: false,
             last_heard: None,
@@ -300,10 +300,11 @@ impl Reporter {
         assert_eq!(sealed.len(), SEALING_LEN + HEAD_LEN + symbol_len);
         // Now and then another gateway must hear of this rover too.
         let answers = self.acknowledgement.as_ref();
-        let mut row = match answers.filter(|_| !self.has_peer || !self.seed[0].is_multiple_of(4)) {
-            Some(it) => [&[ANSWERS], &it.pack(fleet, self.tag)[..]].concat(),
-            None => [&[REPORT], &sealed[..]].concat(),
-        };
+        let mut row =
+            match answers.filter(|_| self.peer_for == 0 || !self.seed[0].is_multiple_of(3)) {
+                Some(it) => [&[ANSWERS], &it.pack(fleet, self.tag)[..]].concat(),
+                None => [&[REPORT], &sealed[..]].concat(),
+            };
         row.resize(fleet.class().report_row_len() - TAG_LEN, 0);
         Some(Offer {
             row,
@@ -361,8 +362,14 @@ impl Reporter {
             (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
         }
         (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
-        self.has_peer = (heard.answers.iter()).any(|it| !it.starts_with(&self.tag.to_le_bytes()));
-        self.gateways.values_mut().for_each(|it| it.1 += 1);
+        self.peer_for =
+            match (heard.answers.iter()).all(|it| it.starts_with(&self.tag.to_le_bytes())) {
+                true => self.peer_for.saturating_sub(1),
+                false => PATIENCE,
+            };
+        // Another gateway cannot answer a window in which this rover sent no report.
+        let is_due = offer.row[0] == REPORT || self.peer_for == 0;
+        (self.gateways.values_mut()).for_each(|it| it.1 += usize::from(is_due));
         self.gateways.retain(|_, it| it.1 <= patience);
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
         self.is_begun |= own == [offer.batch.after, offer.batch.upto] && offer.batch.len > 0;
