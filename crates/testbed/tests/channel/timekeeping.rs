@@ -475,8 +475,8 @@ fn pose_as(shard: usize, to: &Config, fleet: PublicFleet, air: Option<Duration>)
     let mut peer = UnixStream::connect(to.dir.join(Address::SOCKET)).unwrap();
     let mut bytes = Vec::new();
     wire::encode(&FromStation::Shard(wire::VERSION, shard, 3), &mut bytes);
-    // A beat. It has stations and is not lost, and it has no rovers, and reckons, awaits and has changed nothing.
-    let beat = (0u8, fleet, at(0, 9), air, true, false);
+    // A beat. It is not alone, has stations and is not lost, and it has no rovers, and reckons, awaits and has changed nothing.
+    let beat = (0u8, fleet, at(0, 9), air, None::<()>, true, false);
     wire::encode(&(beat, 0u16, None::<()>, false, [0u8; 3]), &mut bytes);
     peer.write_all(&bytes).unwrap();
     peer
