@@ -62,6 +62,9 @@ Shares heard at four gateways, in five runs with 5% down and a tenth of frames l
 
 The quick plays count on a retry, which the window lacks, so it keeps the full ones for rough ground.
 
+800 rovers that always had records of 500 bytes, evenly spread, delivered 95.7% of their room in 90 runs with the same faults. That counts the runs in which a rover was up, to the end of its last whole batch. The same in camps of 40 was not finished.
+Small fleets in camps, on LoRa, under 15% shadowing and where powers add had 94 to 99% of their reports heard in six runs. That counts as unheard the three other gateways' rovers, which mostly sent answers. No fleet over 800 was played.
+
 ## What went wrong
 
 - **17% of rovers lacked the text, and base camp at a fence's end always did.** The census's text has one generation, and this has ten. The outermost relays took a generation as passed on only by their own turns, so they never left the first few. Reading the generations that a rover has gave base camp 79% there. Skipping those that all neighbours have gave it 99.9%.

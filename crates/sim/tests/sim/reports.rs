@@ -231,7 +231,7 @@ fn rovers_that_always_have_data_deliver_most_of_their_room() {
 }
 
 #[test]
-#[ignore = "a measurement, which takes minutes"]
+#[ignore = "a measurement, which takes 20 minutes"]
 fn the_main_job_delivers_80_percent_of_its_room() {
     for camp in [1, 40] {
         let share = share_of_room(&canyon(800, 30_000.0, camp), 90);
