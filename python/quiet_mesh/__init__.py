@@ -172,9 +172,10 @@ class Station(Sender):
                     raise
             finally:
                 os.close(folder)
-            connection.request(
-                "POST" if body else "GET", target, json.dumps(body) if body else None
-            )
+            text = None if body is None else json.dumps(body)
+            # A station refuses a body that is too long before it has all of it.
+            with suppress(BrokenPipeError):
+                connection.request("POST" if text else "GET", target, text)
             response = connection.getresponse()
             answer: Json = json.load(response)
         if response.status != 200:

@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import HOST, OWN, PORT, Camp, until
-from quiet_mesh import Station
+from quiet_mesh import Refused, Station
 
 ROVER = "fleet/station-0"
 KEYED = f"--mqtt {HOST}:{PORT} --camp-key fleet/camp-key"
@@ -104,6 +104,12 @@ def test_no_record_is_acknowledged_that_base_camp_has_not_saved(fenced: Camp) ->
         until(lambda: camp.play() and fate.done())
     assert fate.result()["fate"] == "delivered"
     assert "YmFzYWx0" in camp.run(f"export {ROVER} --by record")
+    with pytest.raises(Refused, match="at most"):
+        Station(rover.folder, timeout=30).record(bytes(1 << 20), key="long")
+    assert "no folder" in camp.run(f"backup {ROVER} unplugged/backup", code=2)
+    camp.run("plan mesh --reports 0 --runs 0 --out plain")
+    camp.run("fleet apply fleet plain --via fleet/station-1")
+    until(lambda: camp.play() and "leave out --camp-key" in camp.get(url))
 
 
 def test_a_fleet_with_no_reports_refuses_a_camp_key(camp: Camp) -> None:

@@ -52,7 +52,7 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
     let why = match loss {
         Loss::Records => {
             return format!(
-                "the history lacks records from before {at} that another history had saved: `restore` a backup of that"
+                "at {at} the history lacked records that another history had saved: `restore` a backup of that. This alarm lasts a day even so"
             );
         }
         Loss::Queue => {

@@ -18,24 +18,24 @@ const WAIT: Duration = Duration::from_secs(2);
 /// can be taken twice.
 pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
     let (mut from, mut wait) = (0, Duration::ZERO);
+    // A change of the fleet that puts the key out of date must not end the census at base camp too.
+    let useless = |why: &'static str| match gateway.view().has_opened_reports {
+        true => anyhow!(why),
+        false => Fatal(why.into()).into(),
+    };
     loop {
         let status = gateway.status()?;
         // A station that goes back from a wrong clock plays those runs again.
         from = from.min(status.last_run.map_or(0, |it| it + 2));
         let heard = match gateway.station.reports(from, wait) {
-            Err(Error::Refused(it)) if it.error == "no-reports" => bail!(Fatal(
+            Err(Error::Refused(it)) if it.error == "no-reports" => bail!(useless(
                 "this fleet has no reports: leave out --camp-key, or plan a fleet with --reports"
-                    .into()
             )),
             heard => heard?,
         };
         if heard.camp != key.public() {
             let why = "--camp-key is not this fleet's: give the camp-key that `provision` wrote for it, or for its last epoch by hand";
-            // A key that goes out of date must not end the census at base camp too.
-            bail!(match gateway.view().has_opened_reports {
-                true => anyhow!(why),
-                false => Fatal(why.into()).into(),
-            });
+            bail!(useless(why));
         }
         gateway.view().has_opened_reports = true;
         for window in heard.windows {

@@ -57,7 +57,12 @@ impl Command {
                 })?)
             }
             Command::Export(command) => command.run(),
-            Command::Backup(Copy { folder, file }) => merge(&History::locate(&folder), &file, true),
+            Command::Backup(Copy { folder, file }) => {
+                // If it were made, a drive that is not plugged in would leave the backup on this disk.
+                let parent = std::path::absolute(&file)?.with_file_name("");
+                ensure!(parent.is_dir(), "{} is no folder", parent.display());
+                merge(&History::locate(&folder), &file, true)
+            }
             Command::Restore(Copy { folder, file }) => {
                 ensure!(folder.is_dir(), "{} is no folder", folder.display());
                 merge(&file, &History::locate(&folder), false)

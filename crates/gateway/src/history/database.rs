@@ -299,10 +299,12 @@ impl History {
              INSERT OR {on_conflict} INTO main.notes SELECT * FROM source.notes;"
         ))?;
         if self.pragma("user_version")? == VERSION {
+            // An assembler that has finished no record would have its rover send again all that the source has.
             // A record that was sent again keeps the run in which it first came, and so its turn.
             transaction.execute_batch(&format!(
                 "INSERT OR IGNORE INTO main.windows SELECT * FROM source.windows;
-                 INSERT OR {on_conflict} INTO main.assemblers SELECT * FROM source.assemblers;
+                 REPLACE INTO main.assemblers SELECT * FROM source.assemblers
+                     WHERE {is_backup} OR station NOT IN (SELECT station FROM main.records);
                  INSERT INTO main.records SELECT * FROM source.records WHERE true
                      ON CONFLICT DO UPDATE SET run = excluded.run, place = excluded.place WHERE excluded.run < run;"
             ))?;

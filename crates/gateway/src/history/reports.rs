@@ -278,3 +278,23 @@ fn unpack(it: &[u8; REPORT_BYTES]) -> (StationId, Condition) {
     };
     (short(0), condition)
 }
+
+#[test]
+fn a_gateway_that_starts_before_its_restore_goes_on_from_the_backup() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let make = |name: &str, with_records: &[StationId]| {
+        let history = History::create(&folder.path().join(name))?;
+        history.claim("fleet")?;
+        history.execute("INSERT INTO assemblers VALUES (1, ?1), (2, ?1)", [name])?;
+        for it in with_records {
+            history.execute("INSERT INTO records VALUES (?, '', 0, 0, '', '')", [it])?;
+        }
+        anyhow::Ok(history)
+    };
+    let new = make("new", &[2])?;
+    make("backup", &[1, 2])?.merge_into(&folder.path().join("new"), false)?;
+    let sql = "SELECT state FROM assemblers ORDER BY station";
+    let states = new.all(sql, |it| Ok(it.get::<_, String>(0)?))?;
+    assert_eq!(states, ["backup", "new"]);
+    Ok(())
+}
