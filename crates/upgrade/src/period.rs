@@ -186,12 +186,43 @@ mod tests {
         ));
     }
 
+    /// The released fences, and long ones with 10,000 rovers, on slow radios too and in their shortest periods.
     #[test]
-    #[should_panic(expected = "Outgrown")]
-    fn known_issue_every_fence_of_0_14_0_fits_its_period() {
-        let mut stored = released().find(|it| it.1["stations"] == 1_079).unwrap().1;
-        (stored["stations"], stored["period_s"]) = (10_279.into(), 1.into());
-        converted(stored).validate().unwrap();
+    fn every_fence_of_0_14_0_fits_its_period() {
+        let mut classes = Vec::from_iter(released().map(|it| Class::deserialize(it.1).unwrap()));
+        classes.retain(|it| it.fence.is_some());
+        classes.sort_by_key(|it| it.stations);
+        classes.dedup_by_key(|it| it.stations);
+        for (relays, crossing, pace) in [(279, 13, 40), (1_372, 57, 33), (1_450, 30, 19)] {
+            let mut class = classes[classes.len() - 1].clone();
+            let shape = &mut class.fence.as_mut().unwrap().shape;
+            (class.stations, shape.stations) = (10_000 + relays, relays);
+            (shape.crossing, shape.pace) = (crossing, pace);
+            classes.push(class);
+        }
+        let radios = [
+            (6_000_000, 60, 2_304),
+            (250_000, 350, 125),
+            (62_500, 3_400, 255),
+        ];
+        for (class, radio) in classes
+            .iter()
+            .flat_map(|it| radios.map(|radio| (it, radio)))
+        {
+            for load in [(39, 0, 0), (55, 512, 1_500)] {
+                let mut it = class.clone();
+                (
+                    it.radio.bits_per_s,
+                    it.radio.overhead_us,
+                    it.radio.max_frame_len,
+                ) = radio;
+                (it.input_bits, it.order_bytes, it.state_bytes) = load;
+                (it.period_s, it.save_ms) = (1, 20);
+                state_timetable(&mut it);
+                it.validate()
+                    .unwrap_or_else(|error| panic!("{error}: {it:?}"));
+            }
+        }
     }
 
     #[test]

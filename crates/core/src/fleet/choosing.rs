@@ -107,8 +107,11 @@ impl Class {
             period_ns.saturating_sub(it.air_ns() + window_ns) / saves(it) / NS_IN_A_MS
         };
         // Only a period that was stated can be too short. Its saves share what these leave.
-        let cuts: [fn(&mut FenceChoices); 2] =
-            [|it| it.lacks_salts = true, |it| it.shares_blobs = false];
+        let cuts: [fn(&mut FenceChoices); 3] = [
+            |it| it.lacks_salts = true,
+            |it| it.fetch_displaces_rows = true,
+            |it| it.shares_blobs = false,
+        ];
         for cut in cuts {
             if left_ms(&timetable) < self.least_save_ms() {
                 cut(&mut chosen);
@@ -159,6 +162,7 @@ impl Class {
             shares_blobs: it.shares_blobs,
             crosses_twice: it.crosses_twice,
             is_roomy: it.is_roomy,
+            fetch_displaces_rows: it.fetch_displaces_rows,
             longest_row: load.longest_row + MORE_OPEN_LEN * usize::from(it.has_long_rows),
             proposal_len: load.proposal_len + lengths.displaced * usize::from(it.is_roomy)
                 - lengths.salts * usize::from(it.lacks_salts),

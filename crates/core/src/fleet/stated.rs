@@ -26,7 +26,7 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first three.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first four.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -34,6 +34,7 @@ pub struct FenceChoices {
     pub shares_blobs: bool,
     pub crosses_twice: bool,
     pub is_roomy: bool,
+    pub fetch_displaces_rows: bool,
     /// Whether an entry has room for another start, or longer lags.
     pub has_long_rows: bool,
     /// Whether a proposal has no room set aside for the rows' salts. They then take what it has to spare.

@@ -487,9 +487,10 @@ impl RelayScheduler {
                     sending => or_listen(sending.map(|it| it.sent_at)),
                 },
                 Stage::Raises | Stage::Watch => in_heartbeat(offset),
-                // Only guards reach one that stands between two floors.
-                Stage::Beacon if block.slots >= shape.heartbeat_slots => in_heartbeat(offset),
-                Stage::Verdicts | Stage::Beacon => {
+                Stage::Beacon => {
+                    or_listen(layout.sends_beacon(self.station, offset).then_some(top))
+                }
+                Stage::Verdicts => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
                 }
                 Stage::CallRequests => {

@@ -241,24 +241,26 @@ impl RollCall {
         }
     }
 
-    /// Takes those to be down that were up, and have not been `heard_of` in the watch, unless it has itself
-    /// `heard` too few to judge. Returns whether there are any.
-    pub fn miss_the_flooded(&mut self, heard_of: &[Index], heard: usize) -> bool {
-        let is_listener = |it: &Index| self.layout.colour(*it).is_some();
-        let listeners = self
-            .layout
-            .links(self.station)
-            .iter()
-            .copied()
-            .filter(is_listener);
-        let were_up = listeners.filter(|it| self.absences.get(it) == Some(&0));
+    /// Those that were up, and have not been `heard_of` in the watch. None if it has itself `heard` too few to judge.
+    pub(crate) fn silent(&self, heard_of: &[Index], heard: usize) -> Vec<Index> {
+        let links = self.layout.links(self.station).iter().copied();
+        let were_up = links.filter(|it| self.absences.get(it) == Some(&0));
         let (up, mut silent): (Vec<Index>, _) = were_up.partition(|it| heard_of.contains(it));
-        silent.retain(|&it| self.is_in_earshot(it));
-        let is_flood = silent.len().min(heard) >= FEWEST_FLOODED && 3 * heard > 2 * up.len();
-        if is_flood {
-            (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
-        }
-        is_flood
+        let can_judge = heard >= FEWEST_FLOODED && 3 * heard > 2 * self.listeners(&up);
+        silent.retain(|&it| can_judge && self.is_in_earshot(it));
+        silent
+    }
+
+    /// Whether it takes a flood to make all of these `silent`.
+    pub(crate) fn is_flood(&self, silent: &[Index]) -> bool {
+        self.listeners(silent) >= FEWEST_FLOODED
+    }
+
+    fn listeners(&self, among: &[Index]) -> usize {
+        among
+            .iter()
+            .filter_map(|&it| self.layout.colour(it))
+            .count()
     }
 
     fn is_in_earshot(&self, other: Index) -> bool {

@@ -8,7 +8,7 @@ use super::shape::Shape;
 use crate::TAG_LEN;
 use crate::wire::pieces::announced_in;
 
-/// The body of a frame in the least beacon, in which only listeners speak.
+/// The body of a frame in the least beacon.
 const LEAST_LEN: usize = 112;
 
 /// A longer body is too much to lose at once.
@@ -20,11 +20,14 @@ const OWN_BYTES: usize = 700;
 const BYTES_A_ROVER: usize = 32;
 const BYTES_A_RELAY: usize = 80;
 
-/// That of 800 rovers, of which 100 are shut out. The middle of a fence hears twice as much.
+/// That of 800 rovers, of which 100 are shut out.
 const MOST_BYTES: usize = 8_192;
 
 /// A station at the end of a fence hears one slot in so many.
-const SLOTS_A_FRAME: usize = 3;
+const SLOTS_A_FRAME: usize = 2;
+
+/// In fewer slots, one station that is down would have too many of those that a place hears.
+const ROUND: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Size {
@@ -43,14 +46,14 @@ pub(super) fn least(shape: Shape, load: Load) -> Size {
 
 /// Whether it is the least, or whole rounds of frames that carry something.
 pub(super) fn is_sound(shape: Shape, load: Load, it: Size) -> bool {
-    let most_slots = SLOTS_A_FRAME * MOST_BYTES + shape.heartbeat_slots;
+    let most_slots = SLOTS_A_FRAME * MOST_BYTES + ROUND;
     it == least(shape, load)
         || (1..=most_slots).contains(&it.slots)
-            && it.slots.is_multiple_of(shape.heartbeat_slots)
+            && it.slots.is_multiple_of(ROUND)
             && announced_in(it.body_len + TAG_LEN) > 0
 }
 
-/// Whole rounds of all fixed stations, that carry the fullest announcement or else all that `spare_ns` allow.
+/// Whole rounds that carry the fullest announcement or else all that `spare_ns` allow.
 pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
     let (radio, least) = (load.radio, least(shape, load));
     let ns = |it: Size| {
@@ -60,9 +63,9 @@ pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
     let wanted = SLOTS_A_FRAME * bytes.min(MOST_BYTES);
     let lacked = |it: Size| wanted.saturating_sub(it.slots * announced_in(it.body_len + TAG_LEN));
     let with_len = |len: usize| {
-        let a_round = shape.heartbeat_slots * announced_in(len + TAG_LEN);
+        let a_round = ROUND * announced_in(len + TAG_LEN);
         let sizes = (1..=wanted.div_ceil(a_round.max(1))).map(|it| Size {
-            slots: it * shape.heartbeat_slots,
+            slots: it * ROUND,
             body_len: len,
         });
         sizes

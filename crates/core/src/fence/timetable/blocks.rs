@@ -102,7 +102,8 @@ impl Timetable {
         let shape = self.sizing.shape;
         self.open_cells();
         for nth in 0..self.contests {
-            if nth > 2 && (self.contests - nth) % CONTESTS_A_REPORT == 1 {
+            // None comes just before the last contest, whose invitation must last through the blobs.
+            if nth > 2 && (self.contests - nth) % CONTESTS_A_REPORT == 2 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
             self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);
@@ -168,14 +169,17 @@ impl Timetable {
         self.push::<frames::Invitation>(Stage::Invitations, REPEATS * shape.echo_slots);
     }
 
-    /// In one block each station says whom it has heard, and in the last who is down.
+    /// One round shows a flood. Only after two has each station that is up a witness, so that none is taken for down.
     fn watch(&mut self, has_requests: bool) {
         let round = self.sizing.shape.heartbeat_slots;
         self.push::<frames::Heard>(Stage::Watch, round);
         if has_requests && self.load().crosses_twice {
             self.push::<frames::RetryRequest>(Stage::RetryRequests, self.sizing.flood());
         }
-        self.retry(|it| it.push::<frames::Down>(Stage::Watch, 2 * round));
+        self.retry(|it| {
+            it.push::<frames::Heard>(Stage::Watch, round);
+            it.push::<frames::Down>(Stage::Watch, 2 * round);
+        });
     }
 
     /// Pushes blocks that are played only on request, if a quick play has gone before.

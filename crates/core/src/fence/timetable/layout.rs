@@ -8,7 +8,7 @@ use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
 
 use super::shape::Shape;
-use super::waves::Waves;
+use super::waves::{CYCLE, Waves};
 use crate::Place;
 use crate::fence::{Fence, Index, Step};
 use crate::wire::mix::mix;
@@ -52,6 +52,7 @@ struct Slotting {
     /// The stations that each one reaches at full power.
     links: Vec<Vec<Index>>,
     turns: Vec<u64>,
+    beacon_turns: Vec<u64>,
     depths_m: Vec<f64>,
     ranks: Vec<u16>,
     shape: Shape,
@@ -189,6 +190,7 @@ impl Layout {
         };
         Slotting {
             turns: waves.turns,
+            beacon_turns: waves.beacon_turns,
             depths_m: waves.depths_m,
             links,
             rolls,
@@ -319,6 +321,11 @@ impl Layout {
 
     pub(crate) fn links(&self, station: Index) -> &[Index] {
         &self.slotting().links[usize::from(station)]
+    }
+
+    /// Whether it speaks at `offset` in the beacon.
+    pub(crate) fn sends_beacon(&self, station: Index, offset: usize) -> bool {
+        self.slotting().beacon_turns[usize::from(station)] >> (offset % CYCLE) & 1 == 1
     }
 
     /// Its turns in a cycle of the waves while all are up, as bits.

@@ -39,6 +39,9 @@ pub struct Load {
     /// Whether a long state and an announcement, which seldom meet, have time side by side. A proposal then also has
     /// room to lack a state for one run.
     pub is_roomy: bool,
+    /// Whether a snapshot that the acceptors lack takes the rows' time, so that its run counts few rovers.
+    /// That is only for a period that an earlier release filled.
+    pub fetch_displaces_rows: bool,
     /// Whether it is the [window's](Self::of_window).
     pub is_window: bool,
     /// The radio.
@@ -63,6 +66,7 @@ impl Load {
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
             crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
             is_roomy: false,
+            fetch_displaces_rows: false,
             is_window: false,
             radio: class.radio,
         }

@@ -30,6 +30,11 @@ impl Block {
         })
     }
 
+    /// Which part of the rows is asked for at `offset`, and of how many. One frame could not list all that are absent.
+    pub(crate) fn pool_part(&self, offset: usize) -> (usize, usize) {
+        (offset / POOL_SLOTS, self.slots / POOL_SLOTS)
+    }
+
     /// The place of the pooler that asks at `offset`, if any does.
     pub(crate) fn asker(&self, offset: usize) -> Option<usize> {
         match self.pool_turn(offset)? {

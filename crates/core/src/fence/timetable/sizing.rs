@@ -33,10 +33,10 @@ pub(super) const SLOTS_A_HOP: usize = 2;
 const SLOTS_A_FRAME: f64 = 4.5;
 const SPARE_SLOTS: usize = 24;
 
-/// The share of the waves' pace that a quick play counts on, with a tenth of the frames lost. Inward there is
-/// no coding, and both sides share the root's ear.
-const OUTWARD_SHARE: f64 = 0.9;
-const INWARD_SHARE: f64 = 0.67;
+/// In a quick play a frame has so many slots more than at the waves' pace, since a tenth of all are lost. Inward,
+/// rows are not coded, and both sides share the root's ear.
+const OUTWARD: f64 = 0.3;
+const INWARD: f64 = 1.5;
 const QUICK_SPARE_SLOTS: usize = 16;
 
 /// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
@@ -47,8 +47,8 @@ pub(super) const DUE_SLOTS_A_FRAME: usize = 3;
 /// With a longer turnaround, relays send much again before they can know that a neighbour has sent it.
 const QUICK_SLOTS: usize = 12;
 
-/// The root misses about one row in a hundred. The pool has one set of turns for so many frames of them.
-const FRAMES_A_POOL: usize = 128;
+/// The root misses a few rows in a hundred. The pool has one set of turns for so many frames of them.
+const FRAMES_A_POOL: usize = 64;
 
 /// From one of a station's turns in the waves to its next.
 const SLOTS_A_TURN: usize = 32;
@@ -189,11 +189,11 @@ impl Sizing {
             + SPARE_SLOTS
     }
 
-    /// The same with no fault but lost frames and a few stations down, at this `share` of the waves' pace.
-    fn quick_crossing(&self, frames: usize, share: f64) -> usize {
+    /// The same with no fault but lost frames and a few stations down, which cost each frame so many slots `more`.
+    fn quick_crossing(&self, frames: usize, more: f64) -> usize {
+        let slots = 2.0 * CYCLE as f64 / self.shape.pace.min(BEST_PACE) as f64 + more;
         // With a turnaround of over two slots, a speaker often has not yet heard what its neighbours have passed on.
-        let slowness = 1.0 + 0.15 * (self.load.radio.turnaround_slots.clamp(2, 6) - 2) as f64;
-        let slots = slowness * 2.0 * CYCLE as f64 / (share * self.shape.pace.min(BEST_PACE) as f64);
+        let slots = slots * (1.0 + 0.2 * (self.load.radio.turnaround_slots.clamp(2, 5) - 2) as f64);
         let slots = (slots.min(2.0 * SLOTS_A_FRAME) * frames as f64) as usize;
         SLOTS_A_HOP * self.shape.crossing + slots + self.lag(frames) + QUICK_SPARE_SLOTS
     }
@@ -204,7 +204,7 @@ impl Sizing {
             + DUE_SLOTS_A_FRAME * frames
             + self.lag(frames);
         let quick = self
-            .quick_crossing(frames, INWARD_SHARE)
+            .quick_crossing(frames, INWARD)
             .max(due + QUICK_SPARE_SLOTS);
         let full = self.crossing(frames).max(due + SPARE_SLOTS).max(quick);
         [quick, full].map(|it| self.shape.first_turns() + it)
@@ -259,7 +259,8 @@ impl Sizing {
         let inward = outward.max(2 * bundle + state + outward * beside_state);
         // A snapshot that the acceptors lack goes first. The rows have had a quick play, or have what follows.
         let fetch = self.inward(replica)[1];
-        let after_fetch = self.crossing(frames) * usize::from(!load.crosses_twice);
+        let after_fetch =
+            self.crossing(frames) * usize::from(!load.crosses_twice && !load.fetch_displaces_rows);
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on = |turns: usize| {
             shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns
@@ -283,7 +284,7 @@ impl Sizing {
             fetch: [fetch, gather[1] - after_fetch],
             pool: POOL_SLOTS * frames.div_ceil(FRAMES_A_POOL),
             delivery: match load.crosses_twice {
-                true => self.quick_crossing(outward + 2, OUTWARD_SHARE),
+                true => self.quick_crossing(outward + 2, OUTWARD),
                 false => self.crossing(outward + 2),
             },
         })
@@ -294,7 +295,7 @@ impl Sizing {
         let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
         // Each generation ends with a few sums that are no news to someone.
         let frames = pieces + 2 * pieces.div_ceil(GENERATION);
-        let quick = self.quick_crossing(frames, OUTWARD_SHARE);
+        let quick = self.quick_crossing(frames, OUTWARD);
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
         let few = (SHORT_TEXT_LEN / piece_len).max(12);

@@ -146,9 +146,14 @@ impl Block {
         self.stage.frame_len(self.body_len)
     }
 
-    /// Whether it is the first block of a watch, in which stations say whom they have heard.
+    /// Whether it is the first of a watch's three blocks. In two, stations say whom they have heard.
     pub(crate) fn begins_watch(&self) -> bool {
-        self.stage == Stage::Watch && self.nth.is_multiple_of(2)
+        self.stage == Stage::Watch && self.nth.is_multiple_of(3)
+    }
+
+    /// Whether it is the last, in which they say who is down.
+    pub(crate) fn ends_watch(&self) -> bool {
+        self.stage == Stage::Watch && self.nth % 3 == 2
     }
 
     /// Whether its frames are the same wherever the rovers are, and so may open at every station.

@@ -164,10 +164,11 @@ impl Gather {
         }
     }
 
-    /// The first of the rows that it lacks.
-    pub(super) fn lacked(&self, room: usize) -> RowList {
+    /// The first of the rows that it lacks, in the `nth` of so many `parts`.
+    pub(super) fn lacked(&self, (nth, parts): (usize, usize), room: usize) -> RowList {
         let mut size = ListSize::new(self.numbers);
-        let numbers = (0..self.numbers.end).filter(|&it| self.rows.get(it).is_none());
+        let [first, end] = [nth, nth + 1].map(|it| self.numbers.end * it / parts);
+        let numbers = (first..end).filter(|&it| self.rows.get(it).is_none());
         let rows = numbers.map(|number| Row {
             number,
             is_holder: false,

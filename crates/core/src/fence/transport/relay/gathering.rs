@@ -92,9 +92,9 @@ impl Gathering {
         }
     }
 
-    pub fn lacked(&self, context: &Context) -> Lacked {
+    pub fn lacked(&self, context: &Context, part: (usize, usize)) -> Lacked {
         Lacked {
-            rows: self.rows.lacked(Lacked::row_room(context.format())),
+            rows: self.rows.lacked(part, Lacked::row_room(context.format())),
         }
     }
 

@@ -107,9 +107,11 @@ impl Hearsay {
         Ok(())
     }
 
-    /// After the first block of a watch, takes those to be down of which there has been no word. Returns whether any are.
-    pub fn miss_the_flooded(&self, roll_call: &mut RollCall) -> bool {
-        roll_call.miss_the_flooded(&self.heard_of, self.heard.count_ones() as usize)
+    /// Those of which the watch has had no word so far, and whether that shows a flood.
+    pub fn silent(&self, roll_call: &RollCall) -> (Vec<Index>, bool) {
+        let silent = roll_call.silent(&self.heard_of, self.speakers.len());
+        let is_flood = roll_call.is_flood(&silent);
+        (silent, is_flood)
     }
 
     /// Whether this watch has had any word of `station`.

@@ -179,8 +179,7 @@ impl Relay {
         if block.index > context.timetable.last(Naming) {
             self.naming.close();
         }
-        let last = context.timetable.blocks()[block.index - 1];
-        let ends_watch = last.stage == Watch && !last.begins_watch();
+        let ends_watch = context.timetable.blocks()[block.index - 1].ends_watch();
         if ends_watch || block.stage == VoterEntries {
             let acceptors = self.naming.outcome().map(|it| it.stations(context));
             (self.scheduler).take_turns(
@@ -211,15 +210,16 @@ impl Relay {
             }
             Echoes => self.cell.begin_echoes(context, block),
             Watch if !block.begins_watch() => {
-                let is_flood = self
-                    .hearsay
-                    .miss_the_flooded(self.scheduler.roll_call_mut());
+                let (silent, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
                 self.scheduler.retries |= is_flood && block.is_retry;
+                // A detour has so few speakers that it must do without each one that has died.
+                if block.ends_watch() && (is_flood || self.scheduler.retries) {
+                    (silent.into_iter())
+                        .for_each(|it| self.scheduler.roll_call_mut().hear_down(it));
+                }
             }
             RetryRequests => {
-                let is_flood = self
-                    .hearsay
-                    .miss_the_flooded(self.scheduler.roll_call_mut());
+                let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
                 let lacks = self.naming.outcome().is_some_and(|list| match is_again {
                     false => context
                         .carryover
@@ -320,12 +320,14 @@ impl Relay {
                 scheduler,
             )),
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
-            Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
+            Watch if !block.ends_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
             RetryRequests => out.emit(&frames::RetryRequest(scheduler.retries)),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
             Pool if block.asker(offset).is_some() && !self.acceptor.as_ref()?.asks => None,
-            Pool if block.asker(offset).is_some() => out.emit(&self.gathering.lacked(context)),
+            Pool if block.asker(offset).is_some() => {
+                out.emit(&self.gathering.lacked(context, block.pool_part(offset)))
+            }
             Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
             Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),
             Locks => out.emit(&self.acceptor.as_ref()?.lock.locked()?),
@@ -437,7 +439,7 @@ impl Relay {
                 let frames::CellBlob { blob } = frame.parse()?;
                 self.gathering.blobs.hear(blob, None, false);
             }
-            Watch if block.begins_watch() => {
+            Watch if !block.ends_watch() => {
                 let (from, heard) = (station?, frame.parse()?);
                 self.hearsay.note(context, from);
                 self.hearsay.hear_heard(context, from, heard);
