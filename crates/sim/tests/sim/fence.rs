@@ -85,7 +85,7 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     let thin = canyon(800, 30_000.0, 1);
-    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 1.6);
+    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 0.95);
     let mut class = dense(thin).class;
     // With one crossing, and no more room for claims.
     let short = quiet_mesh_core::Class {
@@ -94,9 +94,9 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s) in [
-        ("reference", 1.3),
-        ("802.15.4", 30.0),
-        ("sx1262-sf5", 105.0),
+        ("reference", 0.75),
+        ("802.15.4", 20.0),
+        ("sx1262-sf5", 65.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();

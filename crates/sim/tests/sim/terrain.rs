@@ -1,9 +1,11 @@
 //! The share that a fence counts, with stations down, frames lost, floods and shadows.
 
-use quiet_mesh_core::{PhaseKind, StationId, Timing};
+use quiet_mesh_core::{PhaseKind, Plan, StationId, Timing};
 use quiet_mesh_scenario::{FenceDuty, FenceRule, RadioProfile, Scenario, Shadows, generate};
 use quiet_mesh_sim::air::Service;
+use quiet_mesh_sim::{Block, Probe};
 use rand::rngs::{SmallRng, StdRng};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
@@ -305,4 +307,48 @@ fn nor_does_any_flood_on_another_winding_floor() {
     generate::scatter(&mut scenario, 1, 1);
     scenario.lay_fence().unwrap();
     each_counts(99, &floods_on(scenario, PhaseKind::Silence));
+}
+
+/// The runs, of `runs` with one station in twenty down and this `loss`, in which anyone transmits in a retry.
+fn runs_with_retries(scenario: &Scenario, loss: f64, runs: usize) -> usize {
+    struct Retries(bool);
+    impl Probe for Retries {
+        fn plans(&mut self, block: Block<'_>) {
+            let transmits = |it: &Plan| it.transmit.iter().any(|&word| word != 0);
+            self.0 |= block.layout.is_retry && block.plans.iter().any(transmits);
+        }
+    }
+    let (mut sim, rng) = (fleet(scenario), &mut SmallRng::seed_from_u64(0));
+    impair(&mut sim, scenario, |_, _| loss);
+    let (all, rovers) = (
+        Vec::from_iter(0..scenario.stations.len() as StationId),
+        scenario.rovers(),
+    );
+    let has_retries = |_: &usize| {
+        let (mut seen, down) = (
+            Retries(false),
+            Vec::from_iter(all.choose_multiple(rng, all.len() / 20)),
+        );
+        down.iter().for_each(|&&id| sim.crash(id));
+        let run = sim.play_run(&mut seen);
+        let told = rovers
+            .iter()
+            .filter(|&&id| !down.contains(&&id) && decision(&sim, id, run).is_some());
+        assert!(10 * told.count() > 9 * rovers.len(), "run {run} at {loss}");
+        down.iter().for_each(|&&id| sim.restart(id).unwrap());
+        seen.0
+    };
+    (0..runs).filter(has_retries).count()
+}
+
+#[test]
+fn nobody_transmits_in_a_calm_run_s_retries_and_they_save_one_that_loses_far_more() {
+    let mut scenario = canyon(800, 30_000.0, 1);
+    scenario.class.period_s = 10;
+    let timing = Timing::of(&scenario.class);
+    assert!(timing.period_ns == 10_000_000_000 && timing.retry_seconds() > 0.0);
+    // That is the deadline of 0.14.0 on its own default fence.
+    assert!(timing.deadline_seconds() <= 4.3);
+    assert_eq!(runs_with_retries(&scenario, 0.1, 4), 0);
+    assert_eq!(runs_with_retries(&scenario, 0.35, 1), 1);
 }

@@ -538,7 +538,7 @@ impl RelayScheduler {
                 Stage::Offers | Stage::Locks => {
                     as_acceptor(&|it| it.places >> (offset % ACCEPTORS) & 1 == 1)
                 }
-                // They go the way of the crossing that they are for.
+                // Those for the gather must reach the root.
                 Stage::RetryRequests => or_listen(
                     has_turn(if block.nth == 0 { !offset } else { offset }).then_some(top),
                 ),

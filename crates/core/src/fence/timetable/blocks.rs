@@ -128,14 +128,14 @@ impl Timetable {
             );
             self.push::<frames::Gathered>(Stage::Gather, budget.gather[0]);
         }
-        self.watch(true);
+        self.watch(sizing.flood());
         self.retry(|it| {
             it.push::<frames::VoterEntries>(Stage::VoterEntries, sizing.tally_slots(bitmaps));
             it.push::<frames::Gathered>(Stage::Gather, budget.gather[1]);
         });
         // A flood may have taken the root in the retry's time.
         if self.load().crosses_twice {
-            self.watch(false);
+            self.watch(0);
         }
         self.push::<frames::Gathered>(Stage::Pool, budget.pool);
     }
@@ -154,7 +154,8 @@ impl Timetable {
     fn spread(&mut self, size: SpreadSize) {
         if self.load().crosses_twice {
             self.push::<frames::Piece>(Stage::Spread, size.slots[0]);
-            self.watch(true);
+            // Each station that lacks the text asks for itself, so no request need go far.
+            self.watch(CYCLE / 2);
         }
         self.retry(|it| it.push::<frames::Piece>(Stage::Spread, size.slots[1]));
     }
@@ -170,11 +171,12 @@ impl Timetable {
     }
 
     /// One round shows a flood. Only after two has each station that is up a witness, so that none is taken for down.
-    fn watch(&mut self, has_requests: bool) {
+    /// So many slots of `requests` for the retry come between them.
+    fn watch(&mut self, requests: usize) {
         let round = self.sizing.shape.heartbeat_slots;
         self.push::<frames::Heard>(Stage::Watch, round);
-        if has_requests && self.load().crosses_twice {
-            self.push::<frames::RetryRequest>(Stage::RetryRequests, self.sizing.flood());
+        if requests > 0 && self.load().crosses_twice {
+            self.push::<frames::RetryRequest>(Stage::RetryRequests, requests);
         }
         self.retry(|it| {
             it.push::<frames::Heard>(Stage::Watch, round);

@@ -4,7 +4,7 @@
 //! | Part | Blocks | Leaves to later parts |
 //! |---|---|---|
 //! | `roll` | The roll call, the verdicts and the raises | Who is up, and the list that it would name |
-//! | `hearsay` | Those, the naming and each watch | Who is down |
+//! | `hearsay` | Those, the naming and each watch | Who is down, and whether that needs a retry |
 //! | `naming` | The raises and the naming | The run's one list of acceptors |
 //! | `cell` | The call requests, the invitations and the echoes | The reservations |
 //! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The rovers' entries, and the blobs |
