@@ -35,9 +35,9 @@ const SPARE_SLOTS: usize = 24;
 
 /// In a quick play a frame has so many slots more than at the waves' pace, since a tenth of all are lost. Inward,
 /// rows are not coded, and both sides share the root's ear.
-const OUTWARD: f64 = 0.3;
-const INWARD: f64 = 1.5;
-const QUICK_SPARE_SLOTS: usize = 16;
+const OUTWARD: f64 = 0.65;
+const INWARD: f64 = 1.7;
+const QUICK_SPARE_SLOTS: usize = 13;
 
 /// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
 /// a stolen relay could tell it from a near one.

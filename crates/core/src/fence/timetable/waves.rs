@@ -22,6 +22,9 @@ const WAVES: u64 = 27;
 /// A fence that the root mostly reaches measures a greater pace, but rovers hear only the waves.
 pub(super) const BEST_PACE: usize = 2 * WAVES as usize;
 
+/// The pace is a mean over so many pairs of cycles. Behind a junction news waits, which one pair would take for slowness.
+const PACED: usize = 3;
+
 /// In slots a hop. Slower waves would be too few to carry a load, so on a slower radio news waits for a later one.
 const SLOWEST: u64 = 4;
 
@@ -104,9 +107,9 @@ impl Waves {
         let crossing = libm::ceil(deepest_m / reach_m / hop) as usize;
 
         // Each piece of an endless message is passed on in its order.
-        let source = |&it: &f64| 2 * CYCLE * usize::from(it < LINK * reach_m);
+        let source = |&it: &f64| PACED * 2 * CYCLE * usize::from(it < LINK * reach_m);
         let mut pieces = Vec::from_iter(depths_m.iter().map(source));
-        for slot in 0..crossing + 2 * CYCLE {
+        for slot in 0..crossing + PACED * 2 * CYCLE {
             let mut gains = vec![None; places.len()];
             for speaker in (0..places.len()).filter(|&it| turns[it] >> (slot % CYCLE) & 1 == 1) {
                 for it in hearers(speaker) {
@@ -134,7 +137,7 @@ impl Waves {
             depths_m,
             from_middle_m,
             crossing: crossing * (2 * turnaround - slowness) as usize / slowness as usize,
-            pace: pieces.get(pieces.len() / 100).copied().unwrap_or(0),
+            pace: pieces.get(pieces.len() / 100).map_or(0, |it| it / PACED),
         }
     }
 }
