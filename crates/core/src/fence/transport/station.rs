@@ -308,7 +308,7 @@ impl Carrier for Fenced {
         if let (Some(round), Some(relay_state)) = (&mut self.round, &self.relay_state)
             && let Player::Relay(relay) = &mut round.player
         {
-            (round.has_entered, relay.is_behind) = (true, disk != Disk::Sound);
+            round.has_entered = true;
             relay.enter_voter(relay_state.entry(disk));
         }
     }

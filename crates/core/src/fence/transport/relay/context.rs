@@ -44,12 +44,6 @@ impl Carryover {
         battery: 0,
         runs_played: 0,
     };
-
-    /// Whether acceptors that hold the snapshot with this `key` need another: this relay's, or a rover's
-    /// if they have no better than one that `is_behind`.
-    pub fn needs_fetch(self, key: u64, is_behind: bool) -> bool {
-        self.snapshot > key || self.snapshot == key && is_behind
-    }
 }
 
 impl Context {

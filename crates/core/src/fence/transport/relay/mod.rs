@@ -82,8 +82,6 @@ pub struct Relay {
     pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
     entry: Option<u64>,
-    /// Whether that says that its disk has lost something.
-    pub(super) is_behind: bool,
     entries: Tally,
     votes: Tally,
     is_decided: bool,
@@ -150,7 +148,6 @@ impl Relay {
             acceptor: None,
             spread: spread::Spread::default(),
             entry: None,
-            is_behind: false,
             entries: Tally::default(),
             votes: Tally::default(),
             is_decided: false,
@@ -220,10 +217,9 @@ impl Relay {
             }
             RetryRequests => {
                 let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
+                // That its disk is behind must not count: a rover ends that, and posts would hear it.
                 let lacks = self.naming.outcome().is_some_and(|list| match is_again {
-                    false => context
-                        .carryover
-                        .needs_fetch(list.listed.holdings.snapshot, self.is_behind),
+                    false => context.carryover.snapshot > list.listed.holdings.snapshot,
                     true => self
                         .spread
                         .is_short(context.layout.colour(context.station).is_some()),
