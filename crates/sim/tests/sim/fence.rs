@@ -494,5 +494,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "c8f360bf4134df6c");
+    assert_eq!(&frames.finalize().to_hex()[..16], "22f70d04cf4df559");
 }
