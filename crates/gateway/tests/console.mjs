@@ -107,7 +107,8 @@ assert.ok(await fits(), "a phone scrolls sideways");
 await phone.getByLabel("Find a station").fill("lARCH 1");
 await phone.keyboard.press("Enter");
 await sees(phone, "#chosen", /^Larch 1 \(#7\): Missing\. .* at 3\d\.\d+, -11\d\.\d+/);
-const [mark, map] = [await phone.locator(".mark.chosen circle").boundingBox(), await phone.locator("#map").boundingBox()];
+// The map may be drawn again at any moment, so both are found and measured in one step.
+const [mark, map] = await phone.evaluate(() => [".mark.chosen circle", "#map"].map((it) => document.querySelector(it).getBoundingClientRect().toJSON()));
 assert.ok(Math.abs(mark.x + mark.width / 2 - map.x - map.width / 2) < 2 && mark.width > 8 && mark.width < 20);
 await phone.screenshot({ path: picture.replace(".png", "-zoomed.png") });
 

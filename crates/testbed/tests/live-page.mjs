@@ -99,7 +99,7 @@ await page.getByText(/heard of (\d+) of \1 relays\.$/).waitFor();
 await page.getByLabel("Find a station").fill("<img src=x>");
 await page.keyboard.press("Enter");
 await page.getByText("Station 0: <img src=x>,").waitFor();
-assert.ok((await station(0).boundingBox()).width > 8);
+await page.waitForFunction(() => document.querySelector('[data-station="0"]').getBoundingClientRect().width > 8);
 assert.equal(await page.locator("img").count(), 0);
 await page.screenshot({ path: process.argv[2].replace(".png", "-zoomed.png") });
 const find = async (text) => {
