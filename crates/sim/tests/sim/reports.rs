@@ -342,12 +342,12 @@ fn a_rover_that_restarts_between_all_runs_loses_no_time() {
 
 #[test]
 fn each_gateway_gets_the_records_of_the_other_s_rover_and_one_that_is_lost_holds_up_none() {
-    let mut crew = Crew::new(&canyon(3, 600.0, 1), 512, &[0, 1]);
+    let mut crew = Crew::new(&canyon(3, 600.0, 1), 128, &[0, 1]);
     for nth in 0..20 {
         (0..2).for_each(|id| crew.submit(id, &format!("{nth}"), noise(nth, 100)).unwrap());
         crew.play(&mut ());
     }
-    crew.play_until(40, |it| it.keys(0, 1).len() + it.keys(1, 0).len() == 40);
+    crew.play_until(90, |it| it.keys(0, 1).len() + it.keys(1, 0).len() == 40);
     crew.gateways.remove(&1);
     for key in ["a", "b"] {
         crew.submit(0, key, vec![]).unwrap();
