@@ -43,7 +43,7 @@ Older entries use older words, which the first of these lists.
 | [Floods on the thinner fence](floods-on-the-thinner-fence.md) | Forwarders for flooded acceptors, a round in the middle of each tally, and a third block of raises | Stands |
 | [Where the time goes](where-the-time-goes.md) | The main job's time, phase by phase, beside its limit and the air's floor | Stands |
 | [A cheaper station](a-cheaper-station.md) | Four threads, a cheaper start and a demo in memory, and what keeps the rest | In part. [Two threads](two-threads-and-fewer-wakes.md) went on from it |
-| [Two threads, and fewer wakes](two-threads-and-fewer-wakes.md) | The radio's thread does a virtual clock's disk work, a hold wakes few, and what a simulated run and `plan` repeated | Stands |
+| [Two threads, and fewer wakes](two-threads-and-fewer-wakes.md) | The radio's thread does a virtual clock's disk work, a hold wakes few, and what a simulated run and `plan` repeated | Stands, a little short of its aims |
 | [Votes through a power cut](votes-through-a-power-cut.md) | The relays' syncs alone keep a commit across a change of shift | Record |
 | [Timetables that take turns](timetables-that-take-turns.md) | One conductor plays each side of a break in its own part of the period | Stands, but not on shards |
 | [Changes in the core](changes-in-the-core.md) | One pending epoch, and a search that plays changes over the air | In part. [A commit](a-change-is-a-commit.md) replaced its rule for when an epoch begins |

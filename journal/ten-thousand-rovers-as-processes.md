@@ -59,3 +59,34 @@ We guessed that their claims were put off for lack of room. That is not shown: t
 
 Do 99% of the owed rovers get their runs on shards, at 10,000 rovers in shifts, while whole machines lose power or are cut off? One machine of 128 GiB plays that fleet on one channel, but only separate ones
 lose their connections and their unsynced writes together. Eight machines of 4 cores are the fewest that played it before.
+
+Both plays had 150 km of winding floor, the virtual clock, and heavy-tailed inputs at a few busy rovers. In each, 35% of the rovers went off and then the other 65%, a tenth of the canyon died with its relays, and single stations were killed, stopped or lost a disk.
+The first also had a quarter of the canyon cut off. In the second one machine lost power, and another was cut off for 55 s. Only `check` judged them.
+
+| | One channel: `benches/full-size one` | Eight shards, on eight machines |
+|---|---|---|
+| Commit | a1ff3ac8 | 912e3d47 |
+| Rovers and relays | 10,150 and 1,043 | 10,000 and 983 |
+| A run | 7 to 27 s | 36 to 70 s, and never begun within 40 s of the last |
+| Runs that committed | 6 of 8 | 15 of 16 |
+| Inputs acknowledged | 83,752 | 24,095 |
+| Promises 2 and 3 | Held | Held |
+| Promise 1 | Held | **`check` finds 51 breaches:** see below |
+| Commits of those owed | 37,846 of 37,846 | 127,957 of 127,957 |
+| Members of those owed | 99.94% | 99.97% |
+
+No run that aborted was owed. The first play is thin: eight runs squeeze the day's shifts, so that three had one rover or none. It tests the stretch's death little, since that fell among them.
+
+**The breaches that we read are all of run 8, in which shard 0 was cut off.** On its own it finished run 9 at 436 s, before the others had finished run 8. Their clocks showed that deadline at 441 s, and took up to 6.5 s to have every station confirm it.
+Meanwhile 55 rovers were asked and said `pending`. None did once its shard was held, and all told their outcome by 451 s, where their own next deadline came at 483 s. But `check` has one clock for all shards, and by that the next deadline had passed.
+So the stations kept the promise, and the judge cannot show it. It needs a clock for each shard, which was not built.
+
+### The shortfall
+
+The 800 rovers in 8 shards were played again, for 30 runs. The shard that was cut off had nothing to wait for, and was 12 runs ahead when it came back. The rest skipped to it.
+Every fault that was due in those runs then struck at once: one rover was paused, woken and killed within a millisecond. Only 8 runs committed, and `check` blamed rovers for runs that had taken no time.
+
+That is probably what cost run 23 its members, since seven runs' faults at 5% are a third of the fleet. It is a fault of the virtual clock, and no field has it. A shard now says since when it has played without most of the others,
+and if they have yet to play those runs, it waits for them. The other shortfall, of 98.98%, was not traced, and has not come back now that relays vote.
+
+Shards still play one timetable at a time.

@@ -59,4 +59,41 @@ Running the algorithm once for all rovers would save 4% more at 10,000. It was n
 The fences are the same, relay for relay.
 
 One test took 520 s. It plans 60 rovers with a range of 40 m, only to see that they commit nothing. `plan` priced a fence for them unasked, on 500 squares of that range, and simulated four runs of it.
-Nearly half went to one function, in which a relay searched a neighbour's links once for each of them. That is now one pass, and a fence is priced unasked only if the floor has at most 200 such squares, or one for each rover.
+Nearly half went to one function, in which a relay searched a neighbour's links once for each of them. That is now one pass, and a fence is priced unasked only if the floor has at most 200 such squares, or one for each rover. That plan took 252 s on a busy machine, and now takes 0.1.
+
+## Beside 0.14.0
+
+`benches/commands` played release builds in turn on 32 idle cores, with a new seed for each pair. **The runs are about halved, and the demo nearly.** Much of that is not these changes:
+the fence has 88 fewer relays, and a run a third less air. No change was timed alone, so the shares above are what each could gain at most.
+
+| Seeds 9301, 9302, 9303 | c9ba2492 | a025582b | Ratio | Asked |
+|---|---|---|---|---|
+| CPU of four simulated runs of 800, seconds | 6.7, 6.2, 6.3 | 3.2, 3.7, 2.8 | 0.49, 0.60, 0.45 | 0.5 |
+| Of two runs of 10,000, on four threads | 120, 121, 114 | 58, 62, 62 | 0.49, 0.52, 0.54 | 0.5 |
+| `demo`, seconds | 11.3, 11.3, 11.3 | 6.3, 6.5, 5.7 | 0.56, 0.58, 0.50 | 0.5 |
+| Its CPU | 80, 84, 86 | 43, 42, 38 | 0.54, 0.50, 0.44 | 0.5 |
+| `plan`, seconds | 6.5, 7.4, 7.5 | 3.0, 2.6, 3.0 | 0.46, 0.35, 0.40 | 2 s |
+| Its CPU | 21, 22, 22 | 23, 19, 25 | 1.09, 0.85, 1.12 | |
+| `submit --key`, the mean of 1,000 in ms | 5.6, 6.8, 5.4 | 5.6, 6.5, 5.1 | 1.00, 0.95, 0.95 | 4.4 ms |
+
+On another such machine, `demo` of the first census, 59a51f1, took 33.8, 32.8 and 32.7 s, with 248 to 250 s of CPU. That of a1ff3ac8 took 5.9, 5.8 and 5.8 s, with 39 s each time.
+
+A client and a station now lay out only their own options. That took about a tenth off the CPU of `submit`, and little of its time.
+
+## Pushing it
+
+`benches/full-size one 9403 10150 8` played **11,193 stations as processes** at a1ff3ac8, on 32 cores with their folders in memory: 181 s, 3,069 s of CPU and 55 GiB. A run with everyone on took 25 to 27 s.
+An earlier try, on ext4 and a host that withheld half of its cores, got through three runs in 390 s.
+
+**The machine's threads peaked at 32,282 of 32,768.** Two each are 22,386. The rest are probably the algorithm's, since every rover starts one at the same slot. A rover that is refused one does that work itself, but another program may be refused too.
+
+## What stands in the way
+
+| Figure | Its floor | Between them |
+|---|---|---|
+| A simulated run of 800: 0.8 s | About 0.05 s, which is the ciphers' share | 39% is each station's clock and plan in each block, with its state cold. A sleeping rover could be skipped, but the channel would not skip it |
+| Of 10,000: 30 s | About 1 s, likewise | Each rover solves, holds and settles the whole proposal, which grows with the square of the fleet |
+| `demo`: 39 s of CPU | 3.6 s | 1,000 starts, 124,000 wakes with cold caches, and FF1 on 800 rows at each of 800 rovers |
+| Its 5.8 s | 0.11 s | A second for the fence's search, whose every move depends on the last. Each restart also stops the clock until that process is up |
+| `plan`: 22 s of CPU | Not worked out | Five runs, four trials and a second fence. It took 18 s before the crossings changed, and what added to that was not traced |
+| `submit`: 5.6 ms | Three syncs in a row | The station's two, and the client's note of the key. Only the note could go, and exactly-once needs it |

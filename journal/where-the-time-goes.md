@@ -118,3 +118,33 @@ The tables are from three machines, so they measure no gain. Plain `demo` took t
 It now has 88 fewer relays, and keeps its folders in memory.
 
 **The contests are nearly half of the air, and the busiest radio needs a fifteenth of their slots.** That is where the field's time goes. The stand-in's goes to starting processes on one disk.
+
+## With quick crossings, two threads and quiet holds
+
+Seed 9401 at a1ff3ac8, with 995 stations, on 32 idle cores: **8.5 s and 56 s of CPU, against a limit of 0.11 s and 3.6 s.** That is 2.1 s to simulate it, 123,902 round trips of 6.4 µs, and 0.7 ms a start.
+The air here includes the blocks of a retry, which only relays that have seen a fault play.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was | Air, ms | Its floor |
+|---|---|---|---|---|---|---|---|---|---|
+| Laying the fence, provisioning | 1.39 |  |  |  | 0.0, 0.0, 0.0, 1.9 |  |  |  |  |
+| Starting | 1.84 | 1.56 | 1.64 | 1.66 | 5.7, 0.0, 3.5, 1.0 | 9%, 77%, 14% | a new process 100% |  |  |
+| Saves | 0.63 | 0.56 | 0.58 | 0.60 | 2.4, 0.2, 3.8, 0.6 | 10%, 78%, 12% | a rover slow to answer 100% |  |  |
+| Holds for faults | 1.35 | 0.68 | 0.85 | 1.25 | 3.4, 0.3, 1.9, 0.6 | 8%, 40%, 52% | a new process 89% |  |  |
+| Roll calls, orders | 0.50 | 0.40 | 0.48 | 0.50 | 3.3, 0.8, 0.1, 1.5 | 1%, 0%, 99% | a relay slow to answer 62%; a relay waiting for others 35% | 96 | 36 |
+| Contests, echoes | 0.57 | 0.41 | 0.52 | 0.57 | 4.3, 1.6, 0.0, 2.3 | 6%, 0%, 94% | a rover slow to answer 77%; a relay slow to answer 10% | 416 | 27 |
+| Gather | 0.40 | 0.35 | 0.37 | 0.38 | 3.1, 0.7, 0.1, 1.1 | 1%, 0%, 99% | a relay waiting for others 71%; a relay slow to answer 29% | 330 | 110 |
+| Requests for a retry | 0.06 | 0.06 | 0.06 | 0.06 | 2.5, 1.1, 0.1, 1.5 | 2%, 0%, 98% | a relay slow to answer 100% | 7 | 7 |
+| Spread | 0.22 | 0.18 | 0.20 | 0.21 | 3.0, 1.0, 0.1, 1.7 | 1%, 0%, 98% | a relay waiting for others 82%; a relay slow to answer 18% | 186 | 84 |
+| Vote, beacon | 0.72 | 0.63 | 0.67 | 0.71 | 7.7, 0.3, 0.2, 0.6 | 22%, 0%, 78% | a relay waiting for others 78%; a relay slow to answer 22% | 86 | 75 |
+| Deadline, questions, inputs | 0.47 | 0.05 | 0.08 | 0.09 | 8.9, 1.5, 1.3, 0.9 | 45%, 0%, 54% | a rover slow to answer 100% |  |  |
+| Last deadline, stopping, `check` | 0.35 |  |  |  | 6.5, 0.6, 0.1, 2.3 | 25%, 0%, 75% |  |  |  |
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 1.00 | 2.30 |
+| `result`, between runs | 0.19 | 0.56 |
+| `submit`, while runs race | 1.58 | 6.09 |
+| `result`, while runs race | 0.25 | 0.59 |
+
+The round trips fell by two fifths. The vote's row grew, probably because rovers that a hold no longer wakes open the proposal there. A `submit` on the virtual clock is half a millisecond slower, since it starts a thread.
+**Over half of the time is the fence's search on one core, and processes that start on one disk.** [What stands in the way](two-threads-and-fewer-wakes.md#what-stands-in-the-way) has the rest.
