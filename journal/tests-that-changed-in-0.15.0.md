@@ -96,7 +96,6 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | A season's `progress` | One that missed a change of timetable has six more runs, for as long as its status shows the old epoch. One that a fault kept from the commit needs a whole run of its own | **Looser.** The channel used to hand every such station the beacon, where it must now search as it would on the air |
 | `a_night_frees_no_site_…`, `a_coordinator_sits_through_…` | A wiped rover enters the runs that count nobody | A rover no longer tells a run that none entered, which the first now checks too |
 | `a_relay_s_disk_shows_no_tally_…` | Against a twin with no rover on, it leaves out one byte | **Looser** by that byte, which says since when no rover has entered. The sealed proposal's open rows say the same |
-| A season's `in-force` | A change may be late if a run before its first did not commit, and by one run for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `in-force` | A change may be late by one run for each that did not commit, and for each in which a relay failed in mid-run, or with no fence the members were no quorum without the one that it shuts out | It now needs a commit, and `progress` judges that run. **The second is looser.** Relays are struck over twice as often, and a root that dies takes its delivery with it |
 | A season's `told-counted` and `commands` | A run that only relays saw commit can have counted an input. A station may be called silent in a run that failed everywhere, or that a break kept it out of | `counted` still holds the rows to that run, and `progress` judges the failure |
 | A season's `told-refused` | A correction may be refused by hardware that had committed no run of the season when it was sent | **Looser,** by the manual's rule, which the judge already had for the broker. The old one took every rover to know of a season within a run, which nights make false |
@@ -217,3 +216,47 @@ Each of these passed at once, so none had been hiding a bug that is still there.
 | `check` | Members are owed unless most voters are blank, as the promise says. 400 seeds of `search --cells` passed. `fence_owes` in `faults/verify.py` has the same rule |
 | The floods of `gaps.rs` | Every relay votes, unless the flood would take the quorum |
 | `a_replacement_that_leaves_no_quorum_…`, `a_station_names_the_relay_to_mend_…`, `outlives_deaths_in_the_gather` | They assert a count, three rovers heard, and that the voters' piece serves every rover. The reading had guessed four |
+
+## The reading after retries and reports
+
+A model that wrote none of this compared the tests, the judges and `docs/promises.md` with 09632214, as far as 229c3798. It ran nothing, so no edit below is known to pass.
+It read the new tests of reports and urgent orders in `sim` only in part, and not the firmware's bench beyond `play.py`. Of the unit tests in `src/`, it checked only which tests and assertions are gone.
+
+No promise has gained an exception. `check`, `faults verify`, `search --changes` and a season's `progress` are stricter on the whole. `search/tests/voting` is now a table, with the same bounds and controls.
+
+### Weaker, worst first
+
+| What | Has a row | The edit that restores it |
+|---|---|---|
+| **The limits on air time leave out the retries.** `the_main_job_fits_its_air_time_…` held all that anyone may transmit to 1.3, 30 and 105 s. Its limits are lower now, but nothing bounds a run with its retries on a slow radio. `second_crossings_cost_no_more_air_…`, which held a second crossing to the time of a save, is gone | No | In `sim/fence.rs`, also assert `timing.air_seconds() + timing.retry_seconds()` against 1.3, 30.0 and 105.0. If that fails, state the longer deadline and pin it |
+| **No twins are known to play a retry,** though posts hear one. `twins.rs` and `reports::twins` do not assert that any is played, and the twins of real daemons have fences that are probably too short for one | No | In `twins.rs`, note `block.layout.is_retry` as `runs_with_retries` does, and assert that some runs have one and some none. Give `slow_algorithm.rs` a fence with `retry_seconds() > 0` |
+| **Progress excuses what its page does not.** The page has lost its sentence on a missed change. With no fence the judges still pass over it, and on a fence they do for a station that was cut off while the runs moved | In part | Remove `lacks_epoch`, or name those two cases under Progress |
+| A season's `in-force` excuses a late theft by any fault from the start of its wait | Yes | In `crew.py`, set `since` for a theft too |
+| Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits |
+| A season's `orders` takes `withdrawn` for any MQTT order to a rover that has left, even one that this rover had confirmed | Not as looser | In `is_true_of`, add `and not any(has_shown_receipt(record, order["to"], it) for it in carriers)` to that case |
+| `console.mjs` no longer checks that every rover has a planned mark, or the words for a planned place. It takes any number of low batteries, where it took one | No | Assert that `.mark.planned` and `.mark.reported` add up to the rovers, and pin the number of `.mark.low.named` |
+| `slow_down` in `epochs/periods.rs` no longer makes the second run end after the period does | No | None as it was, since `in_turn_with` has gone. Give `ahead_of` a case whose run starts before the period does |
+| `a_theft_takes_three_runs_though_…` checks that the thief has no result, and no longer the sum | Not as looser | Assert that run 5 has the same `sum` as run 4, less 8 |
+| `a_relay_s_disk_shows_no_tally_…` leaves out one byte against the twin with no rover | Yes | None, while recovery after a night needs that byte |
+
+These have no row, and weaken no rule:
+
+- The two browser tests wait 400 and 600 s, where they waited 60 and 240. The demo's rover dies before run 2, not run 1.
+- `heard_in_lockstep` waits for the parked rover's outcome after every run but the first, since a slow algorithm is now cut short.
+- `a_change_chooses_which_relays_vote` names its runs, and `one_shard_that_has_gone_on_alone_…` has that shard two runs ahead.
+- The firmware plays among 800 rovers, not 24. `known_issue_rovers_are_members_after_storms_…` judges third starts by their own share.
+- Two known issues are now plain tests: floods in the gather of a longer floor, and every fence of 0.14.0 in its period.
+
+### Found in the code
+
+None of these was played.
+
+| What | Cure |
+|---|---|
+| **A retry can show that an epoch has begun.** A standby carrier gives the node its seniority, and not the proposal that it held. If that station is an acceptor, every relay asks for the gather's retry in the next run | Hand the replica back with the measurements |
+| **In a stall for lost disks, or just after an upgrade, a rover can bear on a retry.** It decides whether there is a proposal or a report. Only a proposal needs the locks, or leaves an acceptor behind that misses it. Each case needs one more fault | None is known |
+| A report lists each relay that is down, so with hundreds down and few rovers it outgrows its padding. Its pieces, which `is_short` counts, then depend on the rovers that were heard | Cut that list to a fixed room, and assert the pieces |
+| `identity/records/progress` is emptied before each write. A power cut there turns delivered records back to `waiting`, and can raise a false alarm of lost records | Write another file, and rename it |
+| Base camp's answers are not signed on the air, and a report does not prove its sender. A rover that lies can forge either | It is outside the threat model, which `docs/reports.md` should say |
+
+It found no flaw in the SIV of the fence's frames, and no reuse of a nonce or a pad across restarts, restores or epochs. Two gateways answer one report under one pad, so a rover can tell whether they agree.
