@@ -207,7 +207,8 @@ impl Reporter {
         let [delivered, start, end] = at
             .points
             .map(|at| it.points.iter().position(|&it| it == at));
-        it.has_lost = delivered.is_none() || last_hole >= delivered;
+        let lacks_first = delivered.is_none() && at != Progress::default();
+        it.has_lost = lacks_first || last_hole.is_some_and(|it| Some(it) >= delivered);
         it.delivered = delivered.unwrap_or(0);
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);

@@ -41,8 +41,11 @@ impl Queue {
 
     /// Syncs nothing, since the run's outcome would wait. Base camp's answers make up for what is lost of it.
     pub fn note(&self, progress: Progress, forgotten: &[u64]) -> io::Result<()> {
+        let new = self.0.join(PROGRESS).with_extension("new");
+        let noted = create_private(&new).and_then(|mut it| it.write_all(&checked(&progress)));
+        let noted = noted.and_then(|()| fs::rename(new, self.0.join(PROGRESS)));
         (forgotten.iter()).for_each(|&place| drop(fs::remove_file(self.file(place))));
-        create_private(&self.0.join(PROGRESS))?.write_all(&checked(&progress))
+        noted
     }
 
     fn file(&self, place: u64) -> PathBuf {
