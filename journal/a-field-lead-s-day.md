@@ -2,7 +2,7 @@
 
 A model that had written none of base camp ran a fleet from the manual. It kept its own list of what was sent, and compared that with the exports, MQTT, the metrics and `rovers`. It also read the gateway's code, to choose some faults.
 
-The fleet had 22 rovers and 16 relays on 1 km, with two gateways and Mosquitto. Reports had 2,000 bytes, so that a record of 64 KiB took under 40 runs. Most was played on cc26e528, and the mends were tried on 709a6a8a.
+The fleet had 22 rovers and 16 relays on 1 km, with two gateways and Mosquitto. Reports had 2,000 bytes, so a record of 64 KiB is 33 of them. Most was played on cc26e528, and the mends were tried on 709a6a8a.
 
 ## What held
 
