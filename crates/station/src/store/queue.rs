@@ -28,7 +28,12 @@ impl Queue {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let places =
             BTreeSet::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-        let queued = places.into_iter().map(|it| read(&self.file(it))).collect();
+        let queued = places.into_iter().map(|it| self.file(it)).map(|file| {
+            let queued = read(&file);
+            (queued.is_none()).then(|| log::error!("{} is damaged", file.display()));
+            queued
+        });
+        let queued = queued.collect();
         (queued, read(&self.0.join(PROGRESS)).unwrap_or_default())
     }
 

@@ -91,7 +91,7 @@ impl Handlers {
     }
 
     pub(super) fn lost_records(&self) -> Option<String> {
-        let alarm = "a file of identity/records was damaged or missing when the station started: send again each record that is `unknown`";
+        let alarm = "a file of identity/records was damaged or missing when the station started: send again each record that is `unknown`, remove any damaged file, and restart once none waits";
         (self.reports.get()?.reporter.borrow().has_lost).then(|| alarm.to_owned())
     }
 
