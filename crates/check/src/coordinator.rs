@@ -59,9 +59,10 @@ fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
             before = facts.decisions.range(..earlier).next_back().map(|it| *it.0);
             continue;
         };
-        // A run with no members leaves the coordinator in place.
-        if decision.result["count"] == 0 && facts.season_start(run) < earlier {
-            before = facts.followed(earlier).filter(|&it| it < earlier);
+        // A run with no members leaves the coordinator in place, unless it is the first that its season commits.
+        if decision.result["count"] == 0 {
+            let season = facts.season_start(run)..earlier;
+            before = facts.followed(earlier).filter(|it| season.contains(it));
             continue;
         }
         if decision.result["coordinator"] != station {

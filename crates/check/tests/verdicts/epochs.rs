@@ -67,6 +67,22 @@ fn a_new_season_has_only_the_inputs_that_no_run_had_counted() {
 }
 
 #[test]
+fn a_new_season_elects_afresh_though_its_first_run_aborts() {
+    for aborted in 0..2 {
+        let elects = |coordinator| {
+            let story = play(Story::new(), &ALL, &[0], [0, 0]);
+            let story = (0..aborted).fold(epoch(story, &ALL, 1), |it, _| it.play(abort));
+            let [mut empty, mut next] = [(&ALL[..], 0), (&[], 1 + aborted)]
+                .map(|(excluded, follows)| season(excluded, [0, 0], Some(follows)));
+            (empty["coordinator"], next["coordinator"]) = (Value::Null, coordinator);
+            story.result(&ALL, empty).result(&[], next)
+        };
+        elects(0.into()).breaks(&[]);
+        elects(1.into()).breaks(&[Rule::Exact]);
+    }
+}
+
+#[test]
 fn a_correction_can_be_lost_only_with_its_season() {
     let lost = |season, sums: [[u64; 2]; 2]| {
         let story = begun().take(2, "tally", OfferedChange::Subtract(4));
