@@ -107,7 +107,10 @@ fn a_fence_whose_disks_all_go_back_at_night_says_so_and_goes_on_from_any_rover_o
     for is_wiped in [false, true] {
         let mut fleet = in_the_field();
         let relays = ROVERS..fleet.stations.len();
+        // A station that runs may rename a file under the copy.
+        fleet.stations.values().for_each(Process::pause);
         fleet.copy("fleet", "old");
+        fleet.stations.values().for_each(Process::resume);
         fleet.run("submit fleet/station-7 --add 1000");
         fleet.play_through(2);
         fleet.stop(0..ROVERS);
