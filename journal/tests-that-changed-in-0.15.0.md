@@ -139,6 +139,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The search's check of repeated frames, the pinned frames and timetables, and one pinned length | A fence's frame has a tag of 8 bytes, so the check keeps a frame's first 11 bytes for 16 | A shorter prefix repeats sooner |
 | The pinned echo and timetables, and `a_relay_s_disk_shows_no_…` | The echo grants a cycle of turns, and that disk also holds an urgent order | They pin the new bytes, and search for more |
 | `a_change_of_the_bytes_needs_a_new_layout` | A new digest under layout 7. The trailer ends with two more fields, for reports, which an earlier announcement reads as zeros | The same assertion |
+| `check`, on the coordinator, as `marks_count_once_…` seed 26 showed | It owed the old season's coordinator its place if a new season's first run aborted, and took the fresh election for a breach. A season clears the states, so it now stops at the season's first commit | It demands the fresh election there, and fails a coordinator that stays. `a_new_season_elects_afresh_…` pins both |
+| `a_fence_whose_disks_all_go_back_at_night_…` | The stations are paused while their folders are copied, since a rename could fail the copy | The same assertions |
 
 ## The second reading
 
@@ -253,7 +255,7 @@ None of these was played.
 
 | What | Cure |
 |---|---|
-| **A retry can show that an epoch has begun.** A standby carrier gives the node its seniority, and not the proposal that it held. If that station is an acceptor, every relay asks for the gather's retry in the next run | Hand the replica back with the measurements |
+| **A retry can show that an epoch has begun.** A standby carrier gives the node its seniority, and not the proposal that it held. If that station is an acceptor, every relay asks for the gather's retry in the next run | Mended since: `Handback` has the replica too. `no_retry_follows_a_run_that_a_standby_…` plays it, with a control |
 | **In a stall for lost disks, or just after an upgrade, a rover can bear on a retry.** It decides whether there is a proposal or a report. Only a proposal needs the locks, or leaves an acceptor behind that misses it. Each case needs one more fault | None is known |
 | A report lists each relay that is down, so with hundreds down and few rovers it outgrows its padding. Its pieces, which `is_short` counts, then depend on the rovers that were heard | Cut that list to a fixed room, and assert the pieces |
 | `identity/records/progress` is emptied before each write. A power cut there turns delivered records back to `waiting`, and can raise a false alarm of lost records | Write another file, and rename it |

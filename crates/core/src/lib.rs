@@ -68,7 +68,7 @@ pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};
 pub use node::air::Measured;
 pub use node::epochs::{Recent, taken_back_from};
 pub use node::host::{Fix, Hardware, Host, Planning};
-pub use node::standby_carrier::StandbyCarrier;
+pub use node::standby_carrier::{Handback, StandbyCarrier};
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};

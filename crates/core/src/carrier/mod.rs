@@ -143,8 +143,8 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         None
     }
 
-    /// Gives it that of an earlier start or epoch, before its first run. Returns the snapshot's header,
-    /// unless it cannot read the bytes.
+    /// Gives it that of an earlier start or epoch, or of a standby carrier. Returns the snapshot's header,
+    /// unless it cannot read the bytes or its own is as new.
     fn hold_replica(&mut self, _bytes: &[u8]) -> Option<Header> {
         None
     }

@@ -172,6 +172,7 @@ impl Node {
             account: _,
             playing: _,
             starts_over: _,
+            standby_replica: _,
             proposal_saved: _,
             is_save_due: _,
             worked: _,
@@ -196,6 +197,7 @@ impl Node {
         self.load_carrier(recent);
         self.take_measured(measured);
         self.pass_on_replica(replica.as_deref());
+        self.hold_standby_replica();
         Ok(())
     }
 
@@ -265,6 +267,7 @@ impl Node {
             unpublished,
             held_off_until,
             starts_over,
+            standby_replica,
             // These are as good as new.
             keys: _,
             salt: _,
@@ -287,7 +290,7 @@ impl Node {
             events: _,
         } = self;
         account.go_back(time);
-        (*held_off_until, *starts_over) = (None, false);
+        (*held_off_until, *starts_over, *standby_replica) = (None, false, None);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

@@ -2,6 +2,7 @@
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::Node;
 use super::air::{Measured, post};
@@ -17,6 +18,14 @@ pub struct StandbyCarrier {
     salt: u64,
 }
 
+/// What a standby carrier has that the node must go on from.
+pub struct Handback {
+    /// As [`Node::measured`].
+    pub measured: Option<Measured>,
+    /// The carrier's epoch, and its replica. An acceptor that lacks that has the fence play a retry.
+    pub replica: Option<(u32, Vec<u8>)>,
+}
+
 impl Node {
     /// This station's in the epoch of `fleet`. The `salt` must be fresh, or it might lock a second draft.
     pub fn standby_carrier(&self, fleet: Arc<Fleet>, salt: u64) -> Option<StandbyCarrier> {
@@ -29,8 +38,9 @@ impl Node {
             last.end_run();
             carrier.hold_link_estimates(last.link_estimates()?.clone());
         }
-        if let Some(replica) = self.carrier.as_ref()?.replica() {
-            carrier.hold_replica(&replica);
+        let waiting = self.standby_replica.clone().map(|it| it.1);
+        for replica in self.carrier.as_ref()?.replica().iter().chain(&waiting) {
+            carrier.hold_replica(replica);
         }
         Some(StandbyCarrier {
             fleet,
@@ -38,6 +48,21 @@ impl Node {
             carrier,
             salt,
         })
+    }
+
+    /// Goes on from a standby carrier, between runs.
+    pub fn take_back(&mut self, handback: Handback) {
+        self.take_measured(handback.measured);
+        self.standby_replica = handback.replica;
+        self.hold_standby_replica();
+    }
+
+    /// It waits for its epoch, since an earlier one may not read it. Only a vote saves a replica.
+    pub(super) fn hold_standby_replica(&mut self) {
+        let due = (self.standby_replica).take_if(|it| it.0 <= self.fleet.epoch());
+        if let Some((carrier, (_, replica))) = self.carrier.as_mut().zip(due) {
+            carrier.hold_replica(&replica);
+        }
     }
 }
 
@@ -57,9 +82,12 @@ impl StandbyCarrier {
         self.carrier.end_run();
     }
 
-    /// As [`Node::measured`]. The node must go on from these.
-    pub fn measured(&self) -> Option<Measured> {
-        Some((self.post, self.carrier.link_estimates()?.clone()))
+    /// For [`Node::take_back`], once its run has ended.
+    pub fn handback(&self) -> Handback {
+        Handback {
+            measured: (self.carrier.link_estimates()).map(|it| (self.post, it.clone())),
+            replica: self.carrier.replica().map(|it| (self.fleet.epoch(), it)),
+        }
     }
 
     /// As [`Node::take_fix`].

@@ -9,6 +9,7 @@ use quiet_mesh_sim::{Sim, player};
 use crate::announcements::{Plans, noise};
 use crate::fence::{canyon, decision, fleet, play_until, relays};
 use crate::fleets::{order, resolve, rovers};
+use crate::terrain::Retries;
 
 /// So many that a rover with a blob of its own may leave the snapshot to others.
 const ROVERS: StationId = 320;
@@ -97,5 +98,41 @@ fn relays_plan_an_epoch_s_first_run_like_any_other_whichever_has_just_restarted(
             plans.0.finalize()
         });
         assert_eq!(plain, changed, "relay {relay}");
+    }
+}
+
+/// The relay's own carrier plays the standby's part, and its node is then put back to before the epoch.
+#[test]
+fn no_retry_follows_a_run_that_a_standby_carrier_has_played() {
+    // A shorter fence has no retries.
+    let scenario = canyon(12, 4_000.0, 1);
+    let retries = |relay: StationId, is_node_ready: bool, has_replica: bool| {
+        let mut sim = fleet(&scenario);
+        (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+        let slow = sim[relay].node.clone();
+        change_over(&mut sim, Arc::new(Census));
+        sim.play_run(&mut ());
+        let standby = sim[relay].node.standby_carrier(sim.fleet().clone(), 0);
+        let mut handback = standby.unwrap().handback();
+        handback.replica.take_if(|_| !has_replica);
+        sim[relay].node = slow;
+        if is_node_ready {
+            sim.succeed(relay).unwrap();
+            sim[relay].node.take_back(handback);
+        } else {
+            sim[relay].node.take_back(handback);
+            sim.succeed(relay).unwrap();
+        }
+        let mut retries = Retries(false);
+        let run = sim.play_run(&mut retries);
+        assert!(decision(&sim, 0, run).is_some());
+        retries.0
+    };
+    // The control finds an acceptor.
+    let acceptor = (relays(&scenario).into_iter()).find(|&it| retries(it, true, false));
+    let acceptor = acceptor.expect("an old snapshot calls for a retry");
+    assert!(retries(acceptor, false, false));
+    for is_node_ready in [false, true] {
+        assert!(!retries(acceptor, is_node_ready, true), "{is_node_ready}");
     }
 }

@@ -309,15 +309,18 @@ fn nor_does_any_flood_on_another_winding_floor() {
     each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }
 
+/// Whether anyone has transmitted in a retry.
+pub struct Retries(pub bool);
+
+impl Probe for Retries {
+    fn plans(&mut self, block: Block<'_>) {
+        let transmits = |it: &Plan| it.transmit.iter().any(|&word| word != 0);
+        self.0 |= block.layout.is_retry && block.plans.iter().any(transmits);
+    }
+}
+
 /// The runs, of `runs` with one station in twenty down and this `loss`, in which anyone transmits in a retry.
 fn runs_with_retries(scenario: &Scenario, loss: f64, runs: usize) -> usize {
-    struct Retries(bool);
-    impl Probe for Retries {
-        fn plans(&mut self, block: Block<'_>) {
-            let transmits = |it: &Plan| it.transmit.iter().any(|&word| word != 0);
-            self.0 |= block.layout.is_retry && block.plans.iter().any(transmits);
-        }
-    }
     let (mut sim, rng) = (fleet(scenario), &mut SmallRng::seed_from_u64(0));
     impair(&mut sim, scenario, |_, _| loss);
     let (all, rovers) = (

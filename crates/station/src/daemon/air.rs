@@ -278,12 +278,11 @@ impl<'a> Air<'a> {
             .stood_in
             .take_if(|run| Some(*run) != on_air.map(|it| it.0)))
         .is_some()
+            && let Some((standby_carrier, _)) = &mut self.standby_carrier
         {
-            self.standby_carrier
-                .iter_mut()
-                .for_each(|it| it.0.end_run());
-            let measured = self.standby_carrier.as_ref().and_then(|it| it.0.measured());
-            (self.errands).tell(|state| state.node.take_measured(measured));
+            standby_carrier.end_run();
+            let handback = standby_carrier.handback();
+            (self.errands).tell(|state| state.node.take_back(handback));
         }
         let (run, slot) = on_air?;
         let block = fleet.timing().block_at(slot)?;

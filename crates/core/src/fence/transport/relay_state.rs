@@ -137,6 +137,11 @@ impl RelayState {
         Some(header)
     }
 
+    pub fn hold_if_newer(&mut self, proposal: &[u8]) -> Option<Header> {
+        let version = Replica::from_bytes(self.fleet.clone(), proposal)?.version();
+        (version > self.replica.version()).then(|| self.hold(proposal))?
+    }
+
     /// Sends its snapshot to acceptors that may have only an older one.
     pub fn offer(&self, relay: &mut Relay) -> Option<()> {
         let key = key_of(self.replica.version());

@@ -323,7 +323,7 @@ impl Carrier for Fenced {
     }
 
     fn hold_replica(&mut self, bytes: &[u8]) -> Option<Header> {
-        self.relay_state.as_mut()?.hold(bytes)
+        self.relay_state.as_mut()?.hold_if_newer(bytes)
     }
 
     /// An entry is an endorsement, unless no relay was there to hear it, or word came that it made no proposal.
