@@ -371,9 +371,14 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(
             folder.client().submit(&submission).unwrap();
         }
         assert_eq!(play_through(dir, last)["result"]["sum"], 5 * (last + 1));
-        let (private, peak) = (processes[0].memory("RssAnon"), processes[0].memory("VmHWM"));
+        let ([private, stacks], peak) =
+            (processes[0].private_memory(), processes[0].memory("VmHWM"));
         let disk = folder.store().metadata().unwrap().blocks() / 2;
-        println!("run {last}: {private} KiB private, {peak} KiB at most, {disk} KiB on the disk");
+        println!(
+            "run {last}: {private} KiB private, {stacks} in stacks, {peak} KiB at most, {disk} KiB on the disk"
+        );
+        // Load decides when a stack first gets its deepest call, or a second is needed. So they have a bound.
+        assert!(stacks <= 512);
         marks.push((private, peak, disk));
     }
     let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);

@@ -63,6 +63,25 @@ impl Process {
         let line = status.lines().find(|line| line.starts_with(name)).unwrap();
         line.split_whitespace().nth(1).unwrap().parse().unwrap()
     }
+
+    /// Its private memory in KiB: all but its threads' stacks, and those. A thread's stack follows a guard page.
+    pub fn private_memory(&self) -> [u64; 2] {
+        let maps = fs::read_to_string(format!("/proc/{}/smaps", self.0.id())).unwrap();
+        let (mut kib, mut is_stack, mut was_guard) = ([0; 2], false, false);
+        for line in maps.lines() {
+            match Vec::from_iter(line.split_whitespace())[..] {
+                ["Anonymous:", size, _] => {
+                    kib[usize::from(is_stack)] += size.parse::<u64>().unwrap()
+                }
+                [range, rights, _, _, _, ref name @ ..] if !range.ends_with(':') => {
+                    is_stack = name == ["[stack]"] || was_guard && name.is_empty();
+                    was_guard = rights == "---p";
+                }
+                _ => {}
+            }
+        }
+        kib
+    }
 }
 
 impl Drop for Process {
