@@ -226,7 +226,7 @@ fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
     folder.says("simulate c --runs 1 --out fits", &["count 20"]);
     folder.write("far.csv", "x_m,y_m\n0,0\n9000,0\n9000,50");
     folder.refuses("plan c --area far.csv --fence new", "at most 86 bytes");
-    let wide = String::from_iter(('a'..='l').map(|it| format!("'mean:{it}_tally', "))) + "'census'";
+    let wide = String::from_iter(('a'..='m').map(|it| format!("'mean:{it}_tally', "))) + "'census'";
     for (most, algorithms) in [(40, "'census'"), (86, &wide)] {
         set(most, algorithms);
         for command in ["plan", "simulate", "cluster", "audit", "provision"] {

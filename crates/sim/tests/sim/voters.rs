@@ -77,7 +77,8 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
     // The control is an image of each whole disk, which nothing shows to be old.
     for is_noticed in [true, false] {
         let (mut sim, relays) = fence();
-        let images = Vec::from_iter(relays.iter().map(|&id| sim[id].store.clone()));
+        let image = |&id: &StationId| (sim[id].store.clone(), sim[id].link_estimates.clone());
+        let images = Vec::from_iter(relays.iter().map(image));
         let (keepers, others) = relays.split_at(2);
         shift(&mut sim, 0..1);
         add(&mut sim, 0, 5);
@@ -87,7 +88,10 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
             let store = if is_noticed {
                 MemoryStore::default()
             } else {
-                image.clone()
+                // Its last vote is noted beside its link estimates.
+                sim.crash(id);
+                sim[id].link_estimates = image.1.clone();
+                image.0.clone()
             };
             restart_with(&mut sim, id, store);
         }
