@@ -73,6 +73,7 @@ Older entries use older words, which the first of these lists.
 | [Receipts that add up](receipts-that-add-up.md) | Receipts add up across runs, and a run commits each withdrawal | Stands |
 | [Every finding has an age](every-finding-has-an-age.md) | The pages call nothing current unless that is shown | Stands, in the console |
 | [One console, and a history that only grows](one-console.md) | One set of findings for four readers, who may order and see tallies, and SQLite with a list for each run | Stands |
+| [Quick crossings](quick-crossings.md) | The second crossings are retries that fixed stations ask for, and waves go to the hearers that need them | Stands |
 | [Reports](reports.md) | The window is the run played again, and base camp answers in two bits a rover | Stands |
 | [Records and urgent messages at base camp](records-at-base-camp.md) | A window is one transaction, a retained record is its own cursor, and two gateways take turns | Stands |
 

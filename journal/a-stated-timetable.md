@@ -68,6 +68,8 @@ The code grew by 2.9 kB, since the firmware still chooses for an epoch that an e
 
 ## What is left
 
+The first two were [mended later](quick-crossings.md#periods-of-0140).
+
 - Of the 103 that outgrow their period, 96 have 10,000 rovers. With the default `save_ms`, the other two have 800 rovers with a state of 1,500 bytes on LoRa, at a `period_s` of 1 or 2. A shorter run removes these with no change to the converter.
 - In 17 classes on LoRa an invitation is more than 0.1 s longer than it was, which a fence's `travel_m` may not allow. Nine classes of 10,000 rovers with wide rows no longer fit frames of 125 or 127 bytes.
 - A fence of 0.4.0 to 0.8.0 is silent and is read as taking one `period_s`, as it has been since 0.9.0.

@@ -43,7 +43,7 @@ The third adds about 1% to the air. One flood had cost 132 rovers on 11 colours 
 ## On new floors
 
 Afterwards we played 38 floods in each of three phases, on two straight floors and two winding ones that had no part in the above. None cost a run.
-Before the run or in the vote, none left out more than 2 rovers. **In the gather four still left out over 1%:** 7, 46, 75 and 198 rovers. In the worst no detour was taken. `pace_of_waves` credits the far shore with the launch if it is in the root's reach, and probably another acceptor proposed. The others were not traced.
+Before the run or in the vote, none left out more than 2 rovers. **In the gather four still left out over 1%:** 7, 46, 75 and 198 rovers. In the worst no detour was taken. `pace_of_waves` credits the far shore with the launch if it is in the root's reach, and probably another acceptor proposed. The others were [traced later](quick-crossings.md#floods).
 
 ## The plain rule
 

@@ -55,14 +55,14 @@ A model of both directions, with a tenth lost and 5% down, matched the spread to
 | The nearest station to each wave, unless it shares a fifth of its hearers | 104 / 134 | 768 / never, from one branch | Before |
 | The oldest piece first, as a detour does | 113 / 124 | 580 / never | Lost |
 | Climbing from the old turns, on what each listener hears | 110 / 125 | 587 / 1,699 | Lost. It breaks the waves, and takes 0.5 s |
-| **By each speaker's worth to its hearers, along broad links** | 95 / 110 | 620 / 869 | With one turn for a quarter of the guards |
-| **The same with two turns for all** | About 99 / 119 | 581 / 885 | Chosen |
+| **By each speaker's worth to its hearers, along broad links** | 95 / 110 | 620 / 869 | Many guards have one turn |
+| **The same with two turns for all** | 5% under the first row | 581 / 885 | Chosen |
 | Weights raised over four passes; fewer turns in a crowd | | 4% quicker outward | Not worth its code |
 
 - **Fairness is the cost.** Any relay may hold an announcement, so each has two turns a cycle, which is 52 of the 64 near it. With one for guards the pace is 46, and with two 42.
 - **Inward, the root's ear is the limit.** Rows reach its last hop by slot 70 and the root by 100. Both sides share that hop, and other poolers need a repeat.
 - **A bend's neck was a trap.** One link across it made the shortest way, and all rows behind waited for two speakers. A way now shuns links of over half a reach.
-- **The pace was measured too briefly.** News waits at a junction, and two cycles took that for slowness: 19 where six give 27. That alone gave 0.4 s with six branches.
+- **The pace was measured too briefly.** News waits at a junction, and two cycles took that for slowness: 19 where six give 28. With new margins, that gave about 0.4 s with six branches.
 
 ## The pool
 

@@ -144,6 +144,11 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | `a_change_of_the_bytes_needs_a_new_layout` | A new digest under layout 7. The trailer ends with two more fields, for reports, which an earlier announcement reads as zeros | The same assertion |
 | `check`, on the coordinator, as `marks_count_once_…` seed 26 showed | It owed the old season's coordinator its place if a new season's first run aborted, and took the fresh election for a breach. A season clears the states, so it now stops at the season's first commit | It demands the fresh election there, and fails a coordinator that stays. `a_new_season_elects_afresh_…` pins both |
 | `a_fence_whose_disks_all_go_back_at_night_…` | The stations are paused while their folders are copied, since a rename could fail the copy | The same assertions |
+| `second_crossings_cost_no_more_air_than_a_save_takes` | Replaced by `retries_shorten_the_air_of_a_slow_radio_too` | A calm run no longer plays them, so the rule is gone. The new test holds air with retries under air without |
+| `the_main_job_fits_its_air_time_…` | The deadline is the air, the retries and 3 s. Its limits on air are a third lower | Stricter |
+| `known_issue_nor_in_the_gather_…`, `known_issue_every_fence_of_0_14_0_…` | Plain tests. The second has 66 classes for one | Mended |
+| `no_command_takes_a_class_whose_frames_…` | The wide entry has one more field | With a short tag the old one fitted. The same refusals |
+| The control of `relays_that_have_lost_a_run_…` | The image of a whole disk has the link estimates too | The last vote is now noted there. The same assertions |
 
 ## The second reading
 
