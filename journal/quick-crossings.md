@@ -30,7 +30,7 @@ These are the blocks that each change touches, as it was made. Tags of 8 bytes c
 | The second gather and spread only on request | −159 |
 | No lists of who is down unless there is a flood, less the requests | −26 |
 | The voters' entries again in the retry, in place of a cycle for floods | −8 |
-| A second launch only for a new proposer | −14 |
+| The second launch only in the retry | −14 |
 | First plays sized for a calm run, now that a retry follows | −35 |
 | One round for floods in the count and the decision, where each had a cycle | −5 |
 | A beacon with turns of its own | −13 |
@@ -41,10 +41,13 @@ These are the blocks that each change touches, as it was made. Tags of 8 bytes c
 Posts hear a retry, so only fixed stations may cause one. A flood alone was not enough. Without a second play, a stale snapshot, a dead proposer or a third of all frames lost would each have cost a run that commits today.
 So relays also ask when they hold a newer snapshot than the acceptors, and when they lack the text. Reports are now padded as proposals are, or their length would decide that.
 
+The second launch first followed the locks, for a new proposer alone. But two that each took itself for the best had jammed each other, and neither launched again. It now opens the retry of the spread.
+
 No such test exists for the rows, since it would follow the rovers. So the quick gather keeps time for all of them at one end.
 
 **One request leaked.** Relays with lost disks asked too, to give a rover's snapshot more time. A rover ends that state, so twin fleets showed whether any was on. It is gone, and the recovery needs no retry.
-A relay that is newer than the acceptors still shows that some run has committed. That follows from rovers only in a recovery, and takes an acceptor that has missed that very proposal.
+**Another still does.** A relay that is newer than the acceptors shows that some run has had a proposal, and in a recovery that follows from a rover. With most disks lost and then a few central relays down, three of four pairs of twins differed.
+Locks that fail do the same, since a report needs none. The cure that we see, and have not built, is to ask when a relay's last text was not the acceptors' last, whatever kind each was.
 
 ## The waves
 

@@ -107,7 +107,7 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
             timing.air_seconds()
         );
         let silent_s = timing.deadline_seconds() - timing.air_seconds() - timing.retry_seconds();
-        assert!((silent_s - 3.0).abs() < 1e-9);
+        assert!((silent_s - 3.0).abs() < 1e-9 && timing.retry_seconds() <= air_s * 0.6);
     }
 }
 

@@ -26,12 +26,16 @@ struct Record {
     holders: Vec<bool>,
     /// By run, the relays that saw it decided, and those that were up and did not.
     commits: Vec<[usize; 2]>,
+    /// The slots in which they transmitted in retries.
+    retried: usize,
     /// The control. Each entry that a listener hears takes the place of a relay's frame in the spread.
     crowded_out: Option<usize>,
 }
 
 impl Probe for Record {
     fn plans(&mut self, block: Block<'_>) {
+        let frames = block.plans.iter().map(|it| it.speak.len());
+        self.retried += frames.sum::<usize>() * usize::from(block.layout.is_retry);
         self.plans.extend_from_slice(&block.plans[ROVERS.into()..]);
         if let (PhaseKind::Spread, Some(frames)) = (block.layout.kind, &mut self.crowded_out) {
             for plan in &mut block.plans[ROVERS.into()..] {
@@ -123,6 +127,7 @@ fn play(
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let empty = play(&scenario, (0, false), None);
+    assert!(empty.retried > 0, "the retries are compared too");
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");

@@ -477,11 +477,11 @@ impl RelayScheduler {
             let has_call_slot = |it| layout.call_slot(it) == Some(offset % shape.call_slots);
             match block.stage {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
+                Stage::Watch if block.is_retry && !self.retries && self.is_central => Act::Listen,
+                _ if block.is_retry && !self.retries => Act::Sleep,
                 Stage::Launch if self.is_proposer => Act::Frame(top),
                 Stage::Launch if self.is_central => Act::Listen,
                 Stage::Launch => Act::Sleep,
-                Stage::Watch if block.is_retry && !self.retries && self.is_central => Act::Listen,
-                _ if block.is_retry && !self.retries => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),

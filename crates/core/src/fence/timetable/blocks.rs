@@ -146,9 +146,6 @@ impl Timetable {
         self.push::<frames::Piece>(Stage::Launch, pieces);
         self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
         self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
-        // A window that a dead proposer loses costs only time, so it is launched once.
-        let again = if self.load().is_window { 1 } else { pieces };
-        self.retry(|it| it.push::<frames::Piece>(Stage::Launch, again));
     }
 
     fn spread(&mut self, size: SpreadSize) {
@@ -157,7 +154,16 @@ impl Timetable {
             // Each station that lacks the text asks for itself, so no request need go far.
             self.watch(CYCLE / 2);
         }
-        self.retry(|it| it.push::<frames::Piece>(Stage::Spread, size.slots[1]));
+        // A window that a dead proposer loses costs only time, so it is launched once.
+        let again = if self.load().is_window {
+            1
+        } else {
+            size.pieces
+        };
+        self.retry(|it| {
+            it.push::<frames::Piece>(Stage::Launch, again);
+            it.push::<frames::Piece>(Stage::Spread, size.slots[1]);
+        });
     }
 
     fn open_cells(&mut self) {

@@ -81,6 +81,13 @@ impl Load {
     /// bit for each holder of an announcement, and the batteries' levels.
     pub(crate) fn longest_text(&self, stations: usize) -> usize {
         let lists = (self.rovers + stations).div_ceil(8) + stations.div_ceil(BATTERY_TURNS);
-        self.window_len() + self.longest_proposal() + 28 + 10 * ASKS.min(self.rovers) + lists
+        // A report has each rover's id at most once, and each relay's twice. No text may outgrow its padding.
+        let id_len = 2 + usize::from(self.rovers + stations > 1 << 13);
+        let report = 64 + id_len * (self.rovers + 2 * stations);
+        self.window_len()
+            + self.longest_proposal().max(report)
+            + 28
+            + 10 * ASKS.min(self.rovers)
+            + lists
     }
 }

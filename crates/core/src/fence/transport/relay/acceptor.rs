@@ -28,7 +28,6 @@ pub(super) struct Acceptor {
     /// None for a forwarder, which neither drafts nor locks.
     merit: Option<u16>,
     draft: Option<Text>,
-    has_launched: bool,
 }
 
 impl Acceptor {
@@ -96,7 +95,6 @@ impl Acceptor {
             },
             merit: place.map(|place| ((grade + 1) * ACCEPTORS - 1 - place) as u16),
             draft: None,
-            has_launched: false,
         })
     }
 
@@ -113,14 +111,8 @@ impl Acceptor {
         self.draft.as_ref().map(Text::digest)
     }
 
-    /// Readies the `spread` for a launch. Returns whether this is the proposer, and has yet to launch or `repeats`.
-    pub fn launch(
-        &mut self,
-        context: &Context,
-        spread: &mut Spread,
-        is_last: bool,
-        repeats: bool,
-    ) -> bool {
+    /// Readies the `spread` for a launch. Returns whether this is the proposer.
+    pub fn launch(&self, context: &Context, spread: &mut Spread, is_last: bool) -> bool {
         assert!(
             !context.is_barred,
             "an earlier start may have locked another draft"
@@ -131,6 +123,6 @@ impl Acceptor {
         // A report needs no lock.
         let report = own.filter(|it| is_last && matches!(it, Text::Report(_)));
         (self.lock.chosen().or(report.map(Text::digest))).inspect(|&it| spread.choose(it));
-        own.is_some() && (!core::mem::replace(&mut self.has_launched, true) || repeats)
+        own.is_some()
     }
 }

@@ -257,18 +257,22 @@ impl Relay {
             }
             Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
             Launch => {
-                let repeats = !block.is_retry || self.scheduler.retries;
-                let launch =
-                    |it: &mut Acceptor| it.launch(context, &mut self.spread, is_again, repeats);
-                (self.scheduler).set_proposer(self.acceptor.as_mut().is_some_and(launch));
+                let launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
+                let is_proposer = self.acceptor.as_ref().is_some_and(launch);
+                // One whose draft has lost would only jam the retry.
+                (self.scheduler)
+                    .set_proposer(is_proposer && (!block.is_retry || self.spread.text().is_some()));
             }
             Spread if is_again => self.spread.recall(),
+            Spread => {
+                _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread, true))
+            }
             Decision => {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
                 self.is_decided = self.spread.proposal().is_some_and(is_quorum);
             }
             Gossip | Silence | RollCall | Verdicts | Raises | CallRequests | Acknowledgements
-            | Contest | Reports | Blobs | Watch | Gather | Spread | Count | Delivery | Beacon => {}
+            | Contest | Reports | Blobs | Watch | Gather | Count | Delivery | Beacon => {}
         }
     }
 
