@@ -36,6 +36,10 @@ pub(super) struct Size {
     pub body_len: usize,
 }
 
+fn round(shape: Shape) -> usize {
+    shape.heartbeat_slots.min(ROUND)
+}
+
 /// What every run has time for.
 pub(super) fn least(shape: Shape, load: Load) -> Size {
     Size {
@@ -46,10 +50,10 @@ pub(super) fn least(shape: Shape, load: Load) -> Size {
 
 /// Whether it is the least, or whole rounds of frames that carry something.
 pub(super) fn is_sound(shape: Shape, load: Load, it: Size) -> bool {
-    let most_slots = SLOTS_A_FRAME * MOST_BYTES + ROUND;
+    let most_slots = SLOTS_A_FRAME * MOST_BYTES + round(shape);
     it == least(shape, load)
         || (1..=most_slots).contains(&it.slots)
-            && it.slots.is_multiple_of(ROUND)
+            && it.slots.is_multiple_of(round(shape))
             && announced_in(it.body_len + TAG_LEN) > 0
 }
 
@@ -63,9 +67,9 @@ pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
     let wanted = SLOTS_A_FRAME * bytes.min(MOST_BYTES);
     let lacked = |it: Size| wanted.saturating_sub(it.slots * announced_in(it.body_len + TAG_LEN));
     let with_len = |len: usize| {
-        let a_round = ROUND * announced_in(len + TAG_LEN);
+        let a_round = round(shape) * announced_in(len + TAG_LEN);
         let sizes = (1..=wanted.div_ceil(a_round.max(1))).map(|it| Size {
-            slots: it * ROUND,
+            slots: it * round(shape),
             body_len: len,
         });
         sizes

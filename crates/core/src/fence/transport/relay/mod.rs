@@ -257,11 +257,12 @@ impl Relay {
             }
             Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
             Launch => {
-                let launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
-                let is_proposer = self.acceptor.as_ref().is_some_and(launch);
-                // One whose draft has lost would only jam the retry.
+                let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
+                let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
+                // One whose draft has lost, or that has a list of its own, would only jam the retry.
+                let is_chosen = |it: &Acceptor| it.lock.chosen() == it.draft_digest();
                 (self.scheduler)
-                    .set_proposer(is_proposer && (!block.is_retry || self.spread.text().is_some()));
+                    .set_proposer(acceptor.is_some_and(|it| !block.is_retry || is_chosen(it)));
             }
             Spread if is_again => self.spread.recall(),
             Spread => {
