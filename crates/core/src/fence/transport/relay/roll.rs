@@ -168,6 +168,7 @@ impl Roll {
         }
         let passes = roll_call.verdict().unwrap_or_default();
         let is_weak = context.carryover.was_heard_badly
+            || self.was_heard_badly()
             || hearsay.is_exposed(&context.layout)
             || 3 * self.answers.len() < passes.len()
             || passes.into_iter().map(steadiness).sum::<i32>() <= 0;
