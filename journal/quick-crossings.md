@@ -11,13 +11,13 @@ then takes (√(2B) + √(FO))² bytes of time with its best frame. That has no 
 | ms | Floor | Before | Now | What stands between |
 |---|---|---|---|---|
 | Blobs: 750 bytes, 2.83 rounds a turn, 16 colours | 45 | 80 | 73 | Heads are 30%, and turns come by luck |
-| Gather and pool: 7.4 kB | 29 | 179 | @GATHER | 4.5 slots a frame with all rovers at one end, and 32 first turns |
-| Launch and spread: 8.3 kB | 32 | 205 | @SPREAD | 3.5 slots a frame, a launch that nothing overlaps, and the last sums of a code over bits |
-| Delivery: 1.5 kB | 9 | 31 | @DELIVERY | Its hops and its spare slots are half of it |
-| Beacon: 8 KiB | 11 | 42 | @BEACON | A fence's end hears one slot in two |
-| Watches and requests | 0 | 39 | @WATCH | They are the price of the retries |
-| Entries, offers, locks, count and decision | 11 | 55 | @VOTES | Own slots, and a round that passes a flood |
-| **All** | **137** | **632** | **@ALL** | |
+| Gather and pool: 7.4 kB | 29 | 179 | 94 | 4.5 slots a frame with all rovers at one end, and 32 first turns |
+| Launch and spread: 8.3 kB | 32 | 205 | 82 | 3.5 slots a frame, a launch that nothing overlaps, and the last sums of a code over bits |
+| Delivery: 1.5 kB | 9 | 31 | 25 | Its hops and its spare slots are half of it |
+| Beacon: 8 KiB | 11 | 42 | 29 | A fence's end hears one slot in two |
+| Watches and requests | 0 | 39 | 15 | They are the price of the retries |
+| Entries, offers, locks, count and decision | 11 | 55 | 38 | Own slots, and a round that passes a flood |
+| **All** | **137** | **632** | **356** | |
 
 For 10,000 rovers on 150 km the same sum gives 0.26 s for the gather and 0.34 s for the spread. They take about 0.75 and 0.85.
 
@@ -41,7 +41,7 @@ These are the blocks that each change touches, as it was made. Tags of 8 bytes c
 Posts hear a retry, so only fixed stations may cause one. A flood alone was not enough. Without a second play, a stale snapshot, a dead proposer or a third of all frames lost would each have cost a run that commits today.
 So relays also ask when they hold a newer snapshot than the acceptors, and when they lack the text. Reports are now padded as proposals are, or their length would decide that.
 
-The second launch first followed the locks, for a new proposer alone. But two that each took itself for the best had jammed each other, and neither launched again. It now opens the retry of the spread.
+The second launch first followed the locks, for a new proposer alone. But two that each took itself for the best had jammed each other, and neither launched again. It now opens the retry of the spread. One of the two had a bad antenna, and was the root because only the last run could say so.
 
 No such test exists for the rows, since it would follow the rovers. So the quick gather keeps time for all of them at one end.
 
