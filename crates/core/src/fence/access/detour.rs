@@ -81,7 +81,7 @@ pub(super) fn detour(
         pieces: u32::MAX * u32::from(is_source(it)),
     };
     let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
-    if pace_of_waves(layout, &nodes, ashore, down, root.unwrap_or(all[0])) >= least_pace {
+    if pace_of_waves(layout, &nodes, ashore, [down, &gap], root.unwrap_or(all[0])) >= least_pace {
         return None;
     }
     for cycle in 0..2 {
@@ -99,7 +99,7 @@ fn pace_of_waves(
     layout: &Layout,
     nodes: &[Node],
     ashore: usize,
-    down: &[Index],
+    [down, gap]: [&[Index]; 2],
     launcher: Index,
 ) -> usize {
     let mut turns = Vec::from_iter(nodes.iter().map(|it| it.turns));
@@ -116,8 +116,14 @@ fn pace_of_waves(
             turns[heir] |= layout.turns(gone);
         }
     }
-    // The launch has brought every piece to those that hear the `launcher`.
-    let is_launched = |it: &Node| layout.links(launcher).contains(&it.station);
+    // The launch has brought every piece to those that hear the `launcher`. But the proposer may be an acceptor
+    // further back, so none beyond the `gap` counts.
+    let is_launched = |it: &Node| {
+        let ends = [launcher, it.station];
+        let apart_m = layout.apart_m(launcher, it.station);
+        let is_between = |&gone: &Index| ends.iter().all(|&it| layout.apart_m(gone, it) < apart_m);
+        layout.links(launcher).contains(&it.station) && !gap.iter().any(is_between)
+    };
     let mut pieces = Vec::from_iter(
         nodes
             .iter()
