@@ -169,6 +169,14 @@ fn each_neighbour_of_a_listener_that_is_down_borrows_half_of_its_slots() {
     assert_eq!([&open[8], &open[21]], [&[8], &[8]]);
 }
 
+/// Only station 11 hears listener 9, and nobody hears it say so. It would call for that one.
+#[test]
+fn no_neighbour_borrows_while_a_caller_takes_the_listener_to_be_up() {
+    let open =
+        opened(|block, [from, to]| from == 9 && to != 11 || from == 11 && block.stage == Verdicts);
+    assert!(!open[9].contains(&8) && !open[22].contains(&10), "{open:?}");
+}
+
 #[test]
 fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
     let mut outcomes = BTreeSet::new();
@@ -185,7 +193,7 @@ fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
         let open = opened(|block, [from, to]| match block.stage {
             RollCall => from == doubted && to != witness,
             Verdicts => [doubted, witness].contains(&from) && misses[usize::from(to)],
-            Raises => is_mute[usize::from(from)],
+            Raises => is_mute[usize::from(from)] && (from != doubted || misses[usize::from(to)]),
             _ => false,
         });
         let halves = [doubted % 13, doubted % 13 + 13].map(|it| &open[usize::from(it)]);
