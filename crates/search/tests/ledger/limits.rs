@@ -226,3 +226,30 @@ fn known_issue_a_copy_with_the_same_salt_displaces_no_counted_input() {
     fleet.put_back(X, &copy.0[X].store, Lost);
     assert_eq!(fleet.play(3), 600, "a counted input is gone");
 }
+
+/// X starts twice from one backup, with these `salts`. The first start takes an input that no run counts.
+/// The second writes the row, and its log is lost too.
+fn is_an_uncounted_input_called_counted(salts: [u64; 2]) -> bool {
+    let mut fleet = Fleet::new();
+    let (backup, epoch) = (fleet.0[X].store.clone(), fleet.0.fleet().clone());
+    let start = |fleet: &mut Fleet, salt| {
+        fleet.lose_store(X, &backup, Lost);
+        fleet.0[X].restart(&epoch, salt).unwrap();
+        fleet.0.tell_time(X);
+    };
+    start(&mut fleet, salts[0]);
+    let receipt = fleet.add(500);
+    start(&mut fleet, salts[1]);
+    fleet.play(2);
+    fleet.wipe(Lost);
+    assert_eq!(fleet.play(2), 100);
+    fleet.is_counted(&receipt)
+}
+
+#[test]
+#[should_panic(expected = "no run has counted it")]
+fn known_issue_a_later_start_with_the_same_salt_makes_no_lost_input_counted() {
+    assert!(!is_an_uncounted_input_called_counted([1, 2]), "the control");
+    let is_counted = is_an_uncounted_input_called_counted([1, 1]);
+    assert!(!is_counted, "no run has counted it");
+}
