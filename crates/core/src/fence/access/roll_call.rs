@@ -251,9 +251,14 @@ impl RollCall {
         silent
     }
 
-    /// Whether it takes a flood to make all of these `silent`.
+    /// Whether it takes a flood to make all of these `silent`. Lost frames can silence the fewest, but
+    /// seldom side by side.
     pub(crate) fn is_flood(&self, silent: &[Index]) -> bool {
-        self.listeners(silent) >= FEWEST_FLOODED
+        let (layout, count) = (&self.layout, self.listeners(silent));
+        let listeners = || silent.iter().filter(|&&it| layout.colour(it).is_some());
+        let is_near = |a, b| 2.0 * layout.apart_m(a, b) < layout.fence().design.reach_m;
+        count > FEWEST_FLOODED
+            || count == FEWEST_FLOODED && listeners().all(|&a| listeners().all(|&b| is_near(a, b)))
     }
 
     fn listeners(&self, among: &[Index]) -> usize {
