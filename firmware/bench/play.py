@@ -243,7 +243,7 @@ def no_time(survey: Survey) -> None:
     told = board.tell("wait 2000000")
     require("error" in told, f"with no time, run {run} is told as {told}")
     board.tell("fix found")
-    board.tell(f"wait {START_US}")
+    board.tell("wait 2000000")
 
 
 def wrong_time(survey: Survey) -> None:

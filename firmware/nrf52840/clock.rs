@@ -153,8 +153,11 @@ pub fn connect(channel: usize, event: *mut u32, task: *mut u32) {
     PPI.chenset().write(|it| it.set_ch(channel, true));
 }
 
-/// Serves the pin's interrupt.
+/// Takes any edge that waits.
 pub fn take_edge() {
+    if GPIOTE.events_in(0).read() == 0 || EDGES.load(Relaxed) > MOST_EDGES {
+        return;
+    }
     GPIOTE.events_in(0).write_value(0);
     with(|clock| {
         clock.take_edge(if IS_ASLEEP.load(Relaxed) {
@@ -208,6 +211,8 @@ fn heed_edges() {
 
 /// Says which second the last pulse began.
 pub fn name(second: i32) {
+    // The line's interrupt is served first, though its pulse may have come with it.
+    take_edge();
     with(|clock| clock.take_line(read(), second));
 }
 
