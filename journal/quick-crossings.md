@@ -19,7 +19,7 @@ then takes (√(2B) + √(FO))² bytes of time with its best frame. That has no 
 | Entries, offers, locks, count and decision | 11 | 55 | 38 | Own slots, and a round that passes a flood |
 | **All** | **137** | **632** | **356** | |
 
-For 10,000 rovers on 150 km the same sum gives 0.26 s for the gather and 0.34 s for the spread. They take about 0.75 and 0.85.
+For 10,000 rovers on 150 km the same sum gives 0.26 s for the gather and 0.34 s for the spread. With the pool and the launch they take about 0.75 and 0.85.
 
 ## Each change
 
@@ -48,6 +48,9 @@ No such test exists for the rows, since it would follow the rovers. So the quick
 **One request leaked.** Relays with lost disks asked too, to give a rover's snapshot more time. A rover ends that state, so twin fleets showed whether any was on. It is gone, and the recovery needs no retry.
 **Another still does.** A relay that is newer than the acceptors shows that some run has had a proposal, and in a recovery that follows from a rover. With most disks lost and then a few central relays down, three of four pairs of twins differed.
 Locks that fail do the same, since a report needs none. The cure that we see, and have not built, is to ask when a relay's last text was not the acceptors' last, whatever kind each was.
+
+**Calm runs still retry now and then.** Lost frames silenced four listeners in 3 runs of 120, which passed for a flood. Four must now stand together, and 1 of 128 retried. That one was not traced.
+On LoRa 6 of 24 did, since the fence's end lacked the text, and mostly only a guard there. With 10,000 rovers 2 of 4 did, before that mend.
 
 ## The waves
 
