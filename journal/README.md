@@ -38,7 +38,7 @@ Older entries use older words, which the first of these lists.
 |---|---|---|
 | [A broker only carries](a-broker-only-carries.md) | The gateway checks its keys against the station's log, and keeps none at the broker | Stands |
 | [A field lead's day](a-field-lead-s-day.md) | What was sent against what base camp held, under faults, and seven mends | Record |
-| [A firmware for two thousand](a-firmware-for-two-thousand.md) | A roster in runs, one copy of the snapshot's bytes, and pulses that are counted in a sleep | Stands |
+| [A firmware for two thousand](a-firmware-for-two-thousand.md) | A roster in runs, one copy of the snapshot's bytes, and pulses that are counted in a sleep | Stands. 2,000 do not fit yet |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [The thinner fence](the-thinner-fence.md) | Even listeners, guards in pairs, more reach and more colours: under 200 relays for 280 | Stands |
 | [Floods on the thinner fence](floods-on-the-thinner-fence.md) | Forwarders for flooded acceptors, a round in the middle of each tally, and a third block of raises | Stands |

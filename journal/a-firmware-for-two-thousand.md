@@ -36,6 +36,12 @@ The daemon gains too: that work has left the radio's thread, and a snapshot that
 Reading that number also showed a failure that no play was long enough to meet. The record has 14 bytes a rover in a fleet's first runs, and about 18 once run numbers pass 127 and tallies are real.
 At 2,000 that is over the 32 KiB that `ekv` takes for one value, which is part of the flash's format. A longer value now has its rest under a second key, in the same transaction.
 
+### What is left
+
+On the board, 800 rovers now take 98 KiB where they took 158, and 100 take 64. That slope gives about 160 for 2,000, **and yet that play still fails.** The rover is counted in calm runs, and after losses of power.
+In the run that brings a theft's announcement, a block of 8,192 bytes is refused. The replay has no such peak, so the likely causes are a heap in fragments, and the board's own queues, which the replay lacks. It is not traced.
+`Identity::take` builds the whole next fleet only to see that it can, beside the present one: about 60 kB in the replay. That is the next thing to cut.
+
 ### What stands before 10,000
 
 The peak is now an algorithm's own input: 12 bytes a member for `Member` and 12 for its values, beside the old snapshot and the new at 8 to 12 each. That is 450 kB for 10,000.
@@ -57,6 +63,8 @@ A save halts the processor, and only the timer dates a pulse without it, so a cl
 The serial line stays on unless the client says `sleep`, since an input would otherwise wait a period for its answer. A pin for that was considered, and a line needs no wire.
 
 The first play lost the time after a long save. The emulator's slow counter had missed the instructions since the processor last stopped, as its timer once did.
+A later play lost it again, which looked like chance. When a line comes with its pulse, the line's interrupt is served first. The slow counter could then read just under a second since the last pulse, so the line seemed a second out, and was doubted.
+A line now takes any waiting pulse first. That had also been why the mishap `no_time` needed 4 s, and it has its 2 s again.
 
 ## The debug port
 

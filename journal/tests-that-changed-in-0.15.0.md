@@ -18,10 +18,8 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | A station's memory over 1,000 runs | Its `malloc` has one arena, as it already had no caches | The limits are the same. On a virtual clock two threads now take turns at the store, and each one's arena reached its peak at a random time |
 | Two planted bugs of the vote, the known issue of third starts, and `a_lone_rover_…` | A scripted test finds the two, where the search did not. The known issue plays 60 seeds for one. The lone rover changes over before its next run | **The first two are looser.** The third asserts the same, with no race |
 | A season's `is_cut_off` | It excuses a rover that is no member during any fault of the whole fleet | **Looser** than its purpose, which is a break that leaves a rover with no cell |
-| Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** so a scripted history on a fence does, nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
 | Three planted bugs | Waves that take no detour are found by `nor_does_any_flood_on_another_…`, and a proposal on an older snapshot by a unit test. `a_first_reading_that_is_a_few_runs_ahead_…` tries four readings, not two | **`search --cells` no longer finds the second in 1,000 seeds,** nor do 200 seeds with no fence, and the `a_flood` tests miss the first on the thinner fence. The third was missed once under load, probably as the station stopped before it erased |
 | `a_fleet_of_0_14_0_whose_run_took_several_periods_…` | Its fleet, from the real 0.14.0, has orders and a period of 36 s | Its control failed: a third block of raises made a fresh choice 27 s too. A fresh choice for this fleet is 33 s |
-| The firmware's mishap `no_time` | Once the fix is back it waits 4 s, as after any start, where it waited 2 | **Looser.** The board needs two pulses and a line, and the bench allows 4 s for that elsewhere. It probably drops a line that comes with its second pulse, but that is not traced. What it asserts with no time, and of the results afterwards, is the same |
 | `known_issue_a_run_commits_although_the_fence_breaks_…`, the pinned frames and timetables | The break is 1,950 m, since relays now reach across 1,550. The pins have a third block of raises | It is again a break, and the same is asserted |
 | `a_relay_that_was_moved_is_named`, and its known issue | They move the first two listeners from the twelfth relay on. The thirteenth of the new fence is a guard | They moved two listeners before, by the same metres. [Guards miss such moves on either fence](floods-on-the-thinner-fence.md#moves) |
 | `the_main_job_fits_its_air_time_…`, `a_rover_that_leaves_the_fence_…` | They play the fence of 11 colours. The last says `--unfenced`, since the rover that leaves was a guard that the fence needs | Their limits are the same. The first also holds the default to 1,000 stations and 1.6 s. **The default's air is held only to that** |
@@ -270,3 +268,14 @@ None of these was played.
 | Base camp's answers are not signed on the air, and a report does not prove its sender. A rover that lies can forge either | It is outside the threat model, which `docs/reports.md` should say |
 
 It found no flaw in the SIV of the fence's frames, and no reuse of a nonce or a pad across restarts, restores or epochs. Two gateways answer one report under one pad, so a rover can tell whether they agree.
+
+## The last mends
+
+A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and ran nothing. No judge gained an excuse, and the coordinator's is as strict as before. These are weaker:
+
+| What | The edit that restores it |
+|---|---|
+| A station's stacks may grow by 264 KiB unnoticed, and any unnamed mapping after a guard page counts as one | Also bound their growth in the second half, to one more stack |
+| `do_not_undo_that_run` no longer finds its planted bug | Trace why, and mend its history |
+| "An empty disk for a new one" removes two guards at once | Plant each alone, with a test for each |
+| In `stations_that_disagree_…`, a doubted listener is wholly mute less often | Draw that case as often as before |
