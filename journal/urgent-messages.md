@@ -45,6 +45,14 @@ Padding to 16 bytes in place of 32 let 50 bytes fit one piece, and the cycle gre
 
 **A control that could not fail.** A post in the camp hears no rover at all, so two rovers in one turn changed nothing for it. The twins' test also records what each relay receives.
 
+## Beside a break
+
+With two fifths of a fence on, all twenty were heard in each run. Since 45eb709a only 4 to 6 are. That commit has a detour count on no launch across a gap, which saves a run in a flood.
+The root lists only the nearest dead listeners, so it takes a break for a gap of 1 km with a live far shore. It reckons a pace of 12 where it had 38 and needs 22, and takes a detour. That has few speakers, which probably leaves few turns for blobs.
+
+Leaving out only the stations beyond most of the gap changed nothing. No pace tells the two apart, since floods gave 3 to 23. Undoing the commit would lose that flood's run again.
+The likely cure is to take no detour toward a shore from which nothing has been heard. It is not built.
+
 ## Orders through a night
 
 | Option | Verdict |
