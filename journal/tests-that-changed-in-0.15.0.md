@@ -280,3 +280,8 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | `do_not_undo_that_run` no longer finds its planted bug | Trace why, and mend its history |
 | "An empty disk for a new one" removes two guards at once | Plant each alone, with a test for each |
 | In `stations_that_disagree_…`, a doubted listener is wholly mute less often | Draw that case as often as before |
+
+## The last changes
+
+| Test | What changed, and why it is as strict |
+|---|---|
