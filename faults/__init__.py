@@ -1,1 +1,1 @@
-"""Fault tests of a real fleet on any set of machines. See docs/fault-tests.md."""
+"""Fault tests of a real fleet on any set of machines. See docs/internals/fault-tests.md."""

@@ -12,7 +12,7 @@ The case plays one crew and then the other, each on its own 80 processes, and co
 | No process of the second play can start a thread once it has attached | Different | 8 |
 | Ten processes at a time, the channel among them, are stopped for up to 3 s, as the second play begins | Different | 8 |
 
-So one lost relay gives just that result with no difference in the crews, and gives nothing away if both plays lack it. [Which relays are down is public](../docs/fence.md#limits). No other fault moved the classifier, and none ended a station.
+So one lost relay gives just that result with no difference in the crews, and gives nothing away if both plays lack it. [Which relays are down is public](../docs/internals/fence.md#limits). No other fault moved the classifier, and none ended a station.
 
 The leak that the case was written for cannot have come back that way. It needs stations of two epochs on one channel, which seats only one fleet at a time.
 

@@ -2,7 +2,7 @@
 
 **The problem.** CI passed a release in which over a hundred cases failed. Most lay where two features meet, or in code that the search never plays: the `fleet` commands, the clients' retries, the gateway and restores.
 
-**The change.** `python3 -m faults season` plays all of those at once. [The manual](../docs/fault-tests.md#a-season) says what it does and checks.
+**The change.** `python3 -m faults season` plays all of those at once. [The manual](../docs/internals/fault-tests.md#a-season) says what it does and checks.
 
 **How tallies are judged.** Each input gets a window of runs from what its client was told, and a random amount of 23 bits. One placing of the inputs in their windows must then explain the rover's row in every run, so an input that ends `unknown` still may not count twice.
 

@@ -3,7 +3,7 @@
 **The problem.** Relays stand unattended where the rival walks, and each held every key. In a test all 45 had a rover's tally in their memory. One theft gave every tally, and with 50 posts every rover's cell.
 
 **The first design,** on paper, had rovers seal their values and go by aliases, and gave each fixed station two hash chains. It put the cost at 1% of air. What was built costs 2%, and differs in most parts.
-[The protocol](../docs/protocol.md#keys) has the keys, and [the threat model](../docs/threat-model.md#a-stolen-relay) what is still learned.
+[The protocol](../docs/internals/protocol.md#keys) has the keys, and [the threat model](../docs/threat-model.md#a-stolen-relay) what is still learned.
 
 ## What changed from the paper, and why
 

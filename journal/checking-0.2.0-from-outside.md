@@ -3,7 +3,7 @@
 ## The problem
 
 The fence and the book had been tested only by their authors, and never over separate machines. This check was made by a model that wrote
-neither. [The manual](../docs/fault-tests.md#results) has the figures.
+neither. [The manual](../docs/internals/fault-tests.md#results) has the figures.
 
 ## What was played
 

@@ -3,7 +3,7 @@
 ## The problem
 
 This release shortened every phase on the fence, changed the cells' contest and gossip's rule for frames, dropped the note of used slots, moved a new epoch's runs, and
-rebuilt the real clock. A model that wrote none of it checked the promises. [The manual](../docs/fault-tests.md#results) has the last figures.
+rebuilt the real clock. A model that wrote none of it checked the promises. [The manual](../docs/internals/fault-tests.md#results) has the last figures.
 
 ## What was played
 

@@ -1,7 +1,7 @@
 # Checking a release from outside
 
 This release changed the schedule, the vote, the store and how inputs are numbered. The check was made by a model that
-wrote none of them. The figures of the last pass are in [the manual](../docs/fault-tests.md#results), and are for `3e2eb06`.
+wrote none of them. The figures of the last pass are in [the manual](../docs/internals/fault-tests.md#results), and are for `3e2eb06`.
 
 ## One list of faults
 

@@ -33,7 +33,7 @@ frozen through an epoch's announcement, and three more times for 2 to 11 s. The 
 | With all the steps below, and the machines to itself | 99.9% | 97.4% | All |
 
 Members still fall short of the promise. The last two plays left out nearly the same rovers in the same runs, mostly while eight or nine relays were down, so lateness is unlikely to be the cause.
-We did not trace it. It may be [the known cost of failed relays on that radio](../docs/fault-tests.md#what-fails).
+We did not trace it. It may be [the known cost of failed relays on that radio](../docs/internals/fault-tests.md#what-fails).
 
 ## The floor
 

@@ -5,7 +5,7 @@
 from old outcomes, and a resend was a new input. A wrong `lost` was then a double count.
 
 **The design** is the at-most-once rule of Liskov, Shrira and Wroclawski: keep recent requests, and refuse any other that is older than one bound. A model of one rover's id, with consensus
-taken as given, had checked thirteen rules for it. [The manual](../docs/recovery.md) has what was built. Other designs were costed on paper only:
+taken as given, had checked thirteen rules for it. [The manual](../docs/internals/recovery.md) has what was built. Other designs were costed on paper only:
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # Relays that vote
 
-On a fence the fixed stations are the voters, and rovers are clients. [The protocol](../docs/protocol.md#the-snapshot) has the rules as they stand. They were first checked as a model, which the second half of this entry
+On a fence the fixed stations are the voters, and rovers are clients. [The protocol](../docs/internals/protocol.md#the-snapshot) has the rules as they stand. They were first checked as a model, which the second half of this entry
 records. That model now calls the core's own `Epoch::draft`: `cargo test -p quiet-mesh-search --test voting`.
 
 ## What was built

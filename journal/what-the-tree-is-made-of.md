@@ -69,7 +69,7 @@ the median and the worst, from `laps --bits 32 --seed 7000` with 800 rovers and 
 | `scenario::Floor` beside the core's centre lines | The core's must round alike on every machine. Sharing it would change the arithmetic under every generated scenario, to save 30 lines |
 | The upgrade from formats 1 to 4, and reading decoys and archives | Released scenarios, rosters and stores have them |
 | `decoys` as a key of `summary.json` | Scripts read it. It lists relays and retired ids |
-| The second copies in `check` and `audit` | [Architecture](../docs/architecture.md#written-twice-on-purpose) has the reasons |
+| The second copies in `check` and `audit` | [Architecture](../docs/internals/architecture.md#written-twice-on-purpose) has the reasons |
 
 Wrong guess, twice: that a tree which grew by a third in one release would be full of repeats. The size is features. The one large cut left is
 to drop fleets with no fence: `carrier/gossip` and `schedule/apertures` are 5,050 lines, before their tests and their rival.

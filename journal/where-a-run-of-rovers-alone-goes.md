@@ -46,7 +46,7 @@ through the other's part. A fleet that knows its mesh can set `laps`.
 
     cargo run --release -p quiet-mesh-sim --example laps -- --chaos 0.05 --bits 32 canyon --drive 300
 
-That example and `benches/air-time` were last in 60b693ac. These are seconds from the start of a run of 800, with 5% failing: the median, and in brackets the worst. [The stages](../docs/gossip.md) begin at a public slot, which waits for the slowest
+That example and `benches/air-time` were last in 60b693ac. These are seconds from the start of a run of 800, with 5% failing: the median, and in brackets the worst. [The stages](../docs/internals/gossip.md) begin at a public slot, which waits for the slowest
 mesh of the class.
 
 | | Driving canyon, `apertures` | Ladder, `one-speaker` | 20-cliques that share a station, `one-speaker` |

@@ -1,6 +1,6 @@
 # With no fence, a deaf rover took most of its neighbours' frames, and runs aborted
 
-Found in 0.4.0 by the search, once it [played faults that last](../../docs/checking.md#search). It had healed every fault before it asked for progress.
+Found in 0.4.0 by the search, once it [played faults that last](../../docs/internals/checking.md#search). It had healed every fault before it asked for progress.
 With `--lasting --orders --epochs`, 300 seeds made 9,808 of 9,897 commits on `one-speaker`. In a typical run one rover committed, and the rest ran out of time.
 
 **Cause.** A deaf rover's table always differs, so its neighbours wanted to send entries to the end of the run. The votes had one frame in four, and the decision none once it was no longer news.

@@ -6,7 +6,7 @@ Found by an independent test of leads that earlier tests had left, by a model. T
 switched off, 40 lost their stores, and the relays restarted. The next run aborted with `fetching-book`, and every later one with `too-few-disks`
 (`slow-hand-back-stalls-after-lost-stores`). Every run commits if the relays do not restart, or if the camp has all three cells. It also did with one cell, 40 rovers and spares.
 
-**Cause.** Rovers that are [behind](../../docs/recovery.md#many-lost-disks) count only if the drafter has the book of the run just before. By the time that the root has the
+**Cause.** Rovers that are [behind](../../docs/internals/recovery.md#many-lost-disks) count only if the drafter has the book of the run just before. By the time that the root has the
 whole book, that book is two runs old, and nothing shows the root that no other side of a cut has committed the run between.
 
 **Why it is open.** The rule cannot simply allow an older book: the rovers that are behind may have voted for that run and lost their stores since, so a committed run could be undone.
