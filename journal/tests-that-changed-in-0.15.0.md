@@ -285,3 +285,4 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 
 | Test | What changed, and why it is as strict |
 |---|---|
+| `no_retry_follows_a_run_that_a_standby_…` | Its control was that an acceptor with an old snapshot brings a retry, which was a leak. It now asserts that such a run has none and commits, and its control is a restart of every relay |

@@ -22,7 +22,7 @@ pub struct StandbyCarrier {
 pub struct Handback {
     /// As [`Node::measured`].
     pub measured: Option<Measured>,
-    /// The carrier's epoch, and its replica. An acceptor that lacks that has the fence play a retry.
+    /// The carrier's epoch, and its replica. An acceptor that lacks that must fetch it in the rows' time.
     pub replica: Option<(u32, Vec<u8>)>,
 }
 

@@ -8,7 +8,8 @@ use quiet_mesh_sim::{Sim, player};
 
 use crate::announcements::{Plans, noise};
 use crate::fence::{canyon, decision, fleet, play_until, relays};
-use crate::fleets::{order, resolve, rovers};
+use crate::fleets::{order, resolve, restart_all, rovers};
+use crate::roots::central;
 use crate::terrain::Retries;
 
 /// So many that a rover with a blob of its own may leave the snapshot to others.
@@ -128,11 +129,15 @@ fn no_retry_follows_a_run_that_a_standby_carrier_has_played() {
         assert!(decision(&sim, 0, run).is_some());
         retries.0
     };
-    // The control finds an acceptor.
-    let acceptor = (relays(&scenario).into_iter()).find(|&it| retries(it, true, false));
-    let acceptor = acceptor.expect("an old snapshot calls for a retry");
-    assert!(retries(acceptor, false, false));
-    for is_node_ready in [false, true] {
-        assert!(!retries(acceptor, is_node_ready, true), "{is_node_ready}");
+    // An acceptor that lacks the snapshot must not ask for one either, and fetches it in the quick play.
+    for &relay in &central(&scenario)[..3] {
+        for (is_node_ready, has_replica) in [(false, true), (true, true), (true, false)] {
+            assert!(!retries(relay, is_node_ready, has_replica), "{relay}");
+        }
     }
+    let (mut sim, mut control) = (fleet(&scenario), Retries(false));
+    sim.play_run(&mut ());
+    restart_all(&mut sim);
+    sim.play_run(&mut control);
+    assert!(control.0, "no acceptor remembers the last run");
 }

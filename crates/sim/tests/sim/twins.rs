@@ -1,8 +1,10 @@
-//! Whether a run commits follows from the fixed stations alone, since a change shows posts a commit.
+//! Whether a run commits follows from the fixed stations alone, since a change shows posts a commit. Where a
+//! commit needs rovers, what the fixed stations transmit still does not.
 
 use std::collections::BTreeSet;
 
-use quiet_mesh_core::{Catalog, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
+use quiet_mesh_core::chain::Epoch;
+use quiet_mesh_core::{Catalog, Fleet, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Disk, Power, Probe, Sim, player};
@@ -26,17 +28,22 @@ struct Record {
     holders: Vec<bool>,
     /// By run, the relays that saw it decided, and those that were up and did not.
     commits: Vec<[usize; 2]>,
-    /// The slots in which they transmitted in retries.
-    retried: usize,
+    /// The runs in which anyone transmitted in a retry.
+    retried: BTreeSet<Run>,
+    /// The control of the recoveries: whether the last run has committed. If not, nobody plays a retry.
+    has_committed: Option<bool>,
     /// The control. Each entry that a listener hears takes the place of a relay's frame in the spread.
     crowded_out: Option<usize>,
 }
 
 impl Probe for Record {
     fn plans(&mut self, block: Block<'_>) {
-        let frames = block.plans.iter().map(|it| it.speak.len());
-        self.retried += frames.sum::<usize>() * usize::from(block.layout.is_retry);
-        self.plans.extend_from_slice(&block.plans[ROVERS.into()..]);
+        if block.layout.is_retry && block.plans.iter().any(|it| !it.speak.is_empty()) {
+            self.retried.insert(block.run);
+        }
+        if !block.layout.is_retry || self.has_committed != Some(false) {
+            self.plans.extend_from_slice(&block.plans[ROVERS.into()..]);
+        }
         if let (PhaseKind::Spread, Some(frames)) = (block.layout.kind, &mut self.crowded_out) {
             for plan in &mut block.plans[ROVERS.into()..] {
                 *frames -= plan.speak.drain(..plan.speak.len().min(*frames)).count();
@@ -127,7 +134,7 @@ fn play(
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let empty = play(&scenario, (0, false), None);
-    assert!(empty.retried > 0, "the retries are compared too");
+    assert!(!empty.retried.is_empty(), "the retries are compared too");
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");
@@ -149,4 +156,112 @@ fn they_would_not_if_rovers_took_the_relays_frames() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let [empty, full] = [0, 1].map(|step| play(&scenario, (step, false), Some(0)));
     assert_ne!(empty.commits, full.commits);
+}
+
+/// Plays the relays' faults of a `seed`, in which many runs commit only by a rover's snapshot or entry.
+fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
+    let (mut scenario, rng) = (
+        canyon(ROVERS.into(), 4_000.0, 1),
+        &mut SmallRng::seed_from_u64(seed),
+    );
+    let algorithm = resolve(Catalog::default(), "census orders");
+    scenario.class.reports = 32 * usize::from(seed % 4 == 3);
+    scenario.class.fit(&*algorithm);
+    let mut setup = player::setup(&scenario, algorithm.clone(), seed).unwrap();
+    let mut link = setup.fleet.link().clone();
+    if seed.is_multiple_of(2) {
+        // As after an upgrade, the rovers have had the vote.
+        link.floor = Epoch::first(0, setup.fleet.roles(), 1).floor;
+    }
+    setup.fleet = setup.fleet.in_epoch(link);
+    let (mut sim, mut record) = (Sim::new(&setup), Record::default());
+    let (relays, centre, timing) = (
+        relays(&scenario),
+        central(&scenario),
+        sim.fleet().timing().clone(),
+    );
+    let mut along = relays.clone();
+    along.sort_by_key(|&id| scenario.stations[usize::from(id)].place.x_m as i64);
+    let mut images = Vec::from_iter(relays.iter().map(|&id| sim[id].clone()));
+    for run in 0..12 {
+        if rng.random_bool(0.05) {
+            let (old, roles) = (sim.fleet().clone(), sim.fleet().roles().to_vec());
+            let (class, layout) = (old.class().clone(), old.fence().unwrap().clone());
+            sim.begin_epoch(
+                Fleet::fenced(class, old.epoch() + 1, roles, algorithm.clone(), layout).unwrap(),
+            );
+            (0..ROVERS)
+                .chain(relays.iter().copied())
+                .for_each(|id| sim.succeed(id).unwrap());
+        }
+        let (share, is_old) = (
+            *[0.0, 0.0, 0.0, 0.1, 0.7, 1.0].choose(rng).unwrap(),
+            rng.random_bool(0.3),
+        );
+        for (&id, image) in relays.iter().zip(&mut images) {
+            if rng.random_bool(share) {
+                let old = is_old.then(|| (image.store.clone(), image.link_estimates.clone()));
+                sim.crash(id);
+                (sim[id].store, sim[id].link_estimates) = old.unwrap_or_default();
+            }
+            if sim.power(id) == Power::Down {
+                sim.restart(id).unwrap();
+            }
+            if run == 2 {
+                *image = sim[id].clone();
+            }
+        }
+        for id in 0..ROVERS {
+            match id.checked_rem(step) == Some(0) {
+                true => _ = sim.order(id, order(&format!("{id}-{run}"), None, 400)),
+                false => sim.crash(id),
+            }
+        }
+        let loss = *[0.0, 0.1, 0.1, 0.5, 0.7].choose(rng).unwrap();
+        impair(&mut sim, &scenario, |_, _| loss);
+        let side = along[..rng.random_range(0..along.len())].to_vec();
+        let struck = &centre[..*[0, 0, 0, 1, 3, 7].choose(rng).unwrap()];
+        let [strike, cut, heal] = [1, 3, 1].map(|rarity| {
+            rng.random_range(0..rarity * timing.blocks_per_run())
+                .saturating_sub(8)
+        });
+        for block in 0..timing.blocks_per_run() {
+            (struck.iter().filter(|_| block == strike)).for_each(|&id| sim.crash(id));
+            let is_cut = block >= cut / 4
+                && cut < timing.blocks_per_run()
+                && (heal % 2 == 0 || block < heal);
+            sim.medium()
+                .set_cuts(&Vec::from_iter(is_cut.then(|| side.clone())));
+            sim.step(&mut record);
+        }
+        let has_committed = |&&id: &&_| sim[id].node.last_commit().is_some_and(|it| it.run == run);
+        let commits = relays.iter().filter(has_committed).count();
+        record.commits.push([commits, relays.len() - commits]);
+        record.has_committed = is_control.then_some(commits > 0);
+    }
+    record
+}
+
+/// `TWINS=100..400` plays other histories.
+#[test]
+fn twin_fleets_transmit_alike_where_a_rover_decides_whether_runs_commit() {
+    let seeds = std::env::var("TWINS").unwrap_or("0..8".into());
+    let seeds = Vec::from_iter(seeds.split("..").map(|it| it.parse::<u64>().unwrap()));
+    let (mut runs, mut retries, mut hang_on_rovers) = (0, 0, Vec::new());
+    for seed in seeds[0]..seeds[1] {
+        let [empty, one, all] = [0, ROVERS, 1].map(|step| recover(seed, step, false));
+        for twin in [&one, &all] {
+            assert_eq!(twin.retried, empty.retried, "seed {seed}");
+            assert!(twin.plans == empty.plans, "seed {seed}");
+        }
+        (runs, retries) = (runs + empty.commits.len(), retries + empty.retried.len());
+        hang_on_rovers.extend((empty.commits != all.commits).then_some(seed));
+    }
+    println!(
+        "{retries} retries in {runs} runs, and rovers bear on {}",
+        hang_on_rovers.len()
+    );
+    assert!((runs / 5..runs * 4 / 5).contains(&retries));
+    let is_heard = |&seed: &u64| recover(seed, 0, true).plans != recover(seed, 1, true).plans;
+    assert!(hang_on_rovers.iter().any(is_heard), "the control");
 }

@@ -2,7 +2,8 @@
 
 use super::blob_share::BlobShare;
 use super::format::{DISTANCE, Format, WORD};
-use super::frame::{Frame, frame_without_fields};
+use super::frame::{Frame, emit_optional, frame_without_fields, parse_optional};
+use super::naming::Name;
 use super::rows::{RowList, RowNumbers};
 use super::sign::Sign;
 use crate::wire::bits::{BitReader, BitWriter, Malformed};
@@ -102,9 +103,11 @@ impl Frame for Lacked {
     }
 }
 
-/// Names a proposal, or a report of why there is none. The greatest is followed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Names a proposal, or a report of why there is none. It has no order, since rovers bear on its kind and its digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TextId {
+    /// The [tag](Name::tag) of the acceptors that have locked it.
+    pub list: u8,
     pub is_proposal: bool,
     pub digest: u64,
 }
@@ -121,7 +124,7 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
-    const HEAD: u32 = DISTANCE + 1 + WORD + PROGRESS + Share::HEAD;
+    const HEAD: u32 = DISTANCE + Name::TAG_BITS + 1 + WORD + PROGRESS + Share::HEAD;
 
     /// The bytes of the text's piece in a body of `body_len`.
     pub fn piece_len(body_len: usize) -> Option<usize> {
@@ -136,6 +139,7 @@ impl Frame for Piece {
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
         bits.put(self.distance.into(), DISTANCE);
+        bits.put(self.text.list.into(), Name::TAG_BITS);
         bits.put(self.text.is_proposal.into(), 1);
         bits.put(self.text.digest, WORD);
         bits.put(self.progress as u64, PROGRESS);
@@ -146,6 +150,7 @@ impl Frame for Piece {
         Ok(Piece {
             distance: bits.take(DISTANCE)? as u16,
             text: TextId {
+                list: bits.take(Name::TAG_BITS)? as u8,
                 is_proposal: bits.take_flag()?,
                 digest: bits.take(WORD)?,
             },
@@ -155,21 +160,30 @@ impl Frame for Piece {
     }
 }
 
-/// Whether the sender has seen a fault, or has heard of one.
+/// A relay's frame in the retry requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct RetryRequest(pub bool);
+pub(crate) struct RetryRequest {
+    /// Whether the sender has seen a fault, or has heard of one.
+    pub asks: bool,
+    /// The [tag](Name::tag) of the acceptors whose text it had in the last run, or else a neighbour had.
+    pub last_list: Option<u8>,
+}
 
 impl Frame for RetryRequest {
     fn bits(_: &Format) -> u32 {
-        1
+        2 + Name::TAG_BITS
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
-        bits.put(self.0.into(), 1);
+        bits.put(self.asks.into(), 1);
+        emit_optional(self.last_list.map(usize::from), 1 + Name::TAG_BITS, bits);
     }
 
     fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        bits.take_flag().map(RetryRequest)
+        let asks = bits.take_flag()?;
+        let list = parse_optional(1 << Name::TAG_BITS, 1 + Name::TAG_BITS, bits)?;
+        let last_list = list.map(|it| it as u8);
+        Ok(RetryRequest { asks, last_list })
     }
 }
 

@@ -10,7 +10,7 @@ use crate::fence::Index;
 use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 
 const TAG: u32 = 16;
-const LIST_LEN: u32 = 7;
+const LIST_LEN: u32 = 6;
 
 /// The most stations that one frame lists as down.
 const MOST_DOWN: usize = 24;
@@ -18,6 +18,15 @@ const MOST_DOWN: usize = 24;
 /// Stands for one list of acceptors. It begins with its root's rank, and the least is the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(pub u64);
+
+impl Name {
+    pub(super) const TAG_BITS: u32 = 6;
+
+    /// Tells two lists apart, but for one pair in 64. Only progress rests on that.
+    pub(crate) fn tag(self) -> u8 {
+        self.0 as u8 % (1 << Self::TAG_BITS)
+    }
+}
 
 /// What a station or the acceptors hold. Each is 0 for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -127,6 +136,8 @@ pub(crate) struct NamedList {
     pub holdings: Holdings,
     /// A root with a bad antenna comes after all others, since its name might not reach everyone in time.
     pub is_weak: bool,
+    /// Whether an acceptor that pools its rows has had the last run's text.
+    pub has_senior: bool,
     /// Each is one start of a station, so neither a later start nor a copy can act for it. The root is first.
     pub acceptors: Vec<Sign>,
 }
@@ -145,7 +156,7 @@ impl Frame for Naming {
             + DISTANCE
             + Holdings::BITS
             + LIST_LEN
-            + 1
+            + 2
             + ACCEPTORS as u32 * Sign::BITS
     }
 
@@ -156,6 +167,7 @@ impl Frame for Naming {
         bits.put(list.distance.into(), DISTANCE);
         list.holdings.emit(bits);
         bits.put(list.acceptors.len() as u64, LIST_LEN);
+        bits.put(list.has_senior.into(), 1);
         bits.put(list.is_weak.into(), 1);
         list.acceptors.iter().for_each(|it| it.emit(bits));
     }
@@ -163,7 +175,8 @@ impl Frame for Naming {
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
         let down = Down::parse(format, bits)?;
         let (distance, holdings) = (bits.take(DISTANCE)? as u16, Holdings::parse(bits)?);
-        let (len, is_weak) = (bits.take(LIST_LEN)? as usize, bits.take_flag()?);
+        let len = bits.take(LIST_LEN)? as usize;
+        let (has_senior, is_weak) = (bits.take_flag()?, bits.take_flag()?);
         if len > ACCEPTORS {
             return Err(Malformed::OutOfRange);
         }
@@ -177,6 +190,7 @@ impl Frame for Naming {
             distance,
             holdings,
             is_weak,
+            has_senior,
             acceptors,
         });
         Ok(Naming { down, list })

@@ -41,7 +41,7 @@ pub(crate) struct RollAnswer {
     pub reply: Reply,
     /// The runs since that of its snapshot, up to [`OLD`](Self::OLD).
     pub snapshot_age: u8,
-    /// Whether it has played the last run from its start.
+    /// Whether it has played the last run from its start, and had its text.
     pub is_senior: bool,
     /// Its battery's level, or 0 for none.
     pub battery: u8,

@@ -250,14 +250,15 @@ fn holdings() -> impl Strategy<Value = Holdings> {
 
 fn namings(format: Format) -> impl Strategy<Value = Naming> {
     let list = (
-        any::<(u16, bool)>(),
+        any::<(u16, bool, bool)>(),
         holdings(),
         vec(signs(format.stations), 1..=ACCEPTORS),
     );
-    let list = list.prop_map(|((distance, is_weak), holdings, acceptors)| NamedList {
-        distance,
+    let list = list.prop_map(|(head, holdings, acceptors)| NamedList {
+        distance: head.0,
         holdings,
-        is_weak,
+        is_weak: head.1,
+        has_senior: head.2,
         acceptors,
     });
     (downs(format), maybe(list)).prop_map(|(down, list)| Naming { down, list })
@@ -289,6 +290,7 @@ fn raises_and_the_naming_and_the_watch() {
         distance: 0x1234,
         holdings: HOLDINGS,
         is_weak: true,
+        has_senior: false,
         acceptors: [2, 0, 3].map(station).into(),
     };
     let naming = Naming {
@@ -379,10 +381,11 @@ fn call_requests_and_invitations() {
 }
 
 #[test]
-fn frames_that_are_a_sign_and_at_most_a_bit() {
+fn frames_that_are_a_sign_and_at_most_a_byte() {
     pin(Acknowledgement, "");
     pin(Decision, "");
-    pin(RetryRequest(true), "01");
+    let (asks, last_list) = (true, Some(63));
+    pin(RetryRequest { asks, last_list }, "81");
     assert_eq!(
         Incoming::new(&FORMAT, &[0; 2]).err(),
         Some(Malformed::Truncated)
@@ -550,6 +553,7 @@ fn blobs_and_pieces() {
     let (distance, text) = (
         0x0456,
         TextId {
+            list: 0x2B,
             is_proposal: true,
             digest: DIGEST,
         },
@@ -594,7 +598,7 @@ fn blobs_and_pieces() {
             progress: 0x1021,
             share: share(b"text"),
         },
-        "56042164a8ec3075b9fd43e05d29bc37af260274657874",
+        "56046b08192a3b4c5d6eff1078570aefcdab8974657874",
     );
     check(false, |format| {
         blobs(format).prop_map(|blob| CellBlob { blob })
@@ -617,6 +621,7 @@ fn blobs_and_pieces() {
         fields.prop_map(|((distance, is_proposal, digest), progress, share)| Piece {
             distance,
             text: TextId {
+                list: digest as u8 % 64,
                 is_proposal,
                 digest,
             },

@@ -125,10 +125,12 @@ pub struct LinkEstimates {
     /// The listeners that then heard it and said so. Its other link estimates have not followed the drift.
     #[serde(skip)]
     fresh: Vec<Index>,
-    /// The run after the last that it has played from its start, and whether it was heard badly in that.
-    /// Both bear on its plans, so they outlive an epoch, or posts would hear one begin.
+    /// The run after the last that it has played from its start, whose text it had in that, and whether it was heard
+    /// badly. All bear on its plans, so they outlive an epoch, or posts would hear one begin.
     #[serde(skip)]
     pub(crate) senior_in: Option<crate::Run>,
+    #[serde(skip)]
+    pub(crate) last_list: Option<u8>,
     #[serde(skip)]
     pub(crate) was_heard_badly: bool,
     /// When those that this start found in its store were saved.
@@ -163,6 +165,7 @@ impl LinkEstimates {
             astray: Vec::new(),
             fresh: Vec::new(),
             senior_in: None,
+            last_list: None,
             was_heard_badly: false,
             stored_at: None,
             link_estimates: listeners.map(|(it, _)| (it, link_estimate(it))).collect(),

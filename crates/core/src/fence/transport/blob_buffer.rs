@@ -140,6 +140,11 @@ impl BlobBuffer {
         self.blobs.get(&label).is_some_and(|it| it.was_own)
     }
 
+    /// Whether it offers a blob of this `kind` that it did not in the last run.
+    pub fn has_new_offer(&self, kind: Kind) -> bool {
+        (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && !it.was_own)
+    }
+
     /// The key and the bytes of each whole blob of a `kind`, from the greatest.
     pub fn whole(&self, kind: Kind) -> impl Iterator<Item = (u64, Vec<u8>)> {
         let blobs = self

@@ -2,7 +2,7 @@
 //!
 //! 1. A voter enters under one name in a run, and a proposal needs a quorum of entries under its
 //!    drafter's name. Two quorums share a voter, so only one list of acceptors can draft one.
-//! 2. An acceptor locks one draft, and a proposal is sent once most of the list has locked it.
+//! 2. An acceptor locks one draft, and a text is sent once most of the list has locked it.
 //! 3. An acceptor is one start of a station. So one that has forgotten its lock is no acceptor.
 
 use crate::fence::frames::{Locked, Offer};

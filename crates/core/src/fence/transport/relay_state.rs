@@ -20,8 +20,6 @@ use crate::{Fleet, Run, RunReport, Stall, StationId};
 /// What comes before a proposal or a report.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Preface {
-    /// No two acceptors' drafts are equal, or that would depend on the rovers.
-    drafter: Index,
     pub rovers_heard: usize,
     pub relays_heard: usize,
     /// The key of the newest snapshot that a rover has named. No older one is then handed in.
@@ -110,9 +108,11 @@ impl RelayState {
             under_way_at_boot,
         );
         self.run = run;
+        let last = &self.link_estimates;
         Some(relay.with(Carryover {
             snapshot: key_of(self.replica.version()),
-            is_senior: self.link_estimates.senior_in == Some(run),
+            last_list: (last.last_list).filter(|_| last.senior_in == Some(run)),
+            has_past: !is_window && (last.senior_in.is_some() || last.stored_at.is_some()),
             was_heard_badly: self.link_estimates.was_heard_badly,
             battery: self.battery * u8::from(!is_window),
             runs_played: run / self.fleet.rest(),
@@ -175,6 +175,7 @@ impl RelayState {
     pub fn end_run(&mut self, relay: &Relay, is_decided: bool) {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
+        self.link_estimates.last_list = relay.spread.whole_list();
         self.has_committed |= is_decided;
         (self.bundles, self.urgent, self.states, self.handed) = Default::default();
     }
@@ -233,7 +234,6 @@ impl Drafter for RelayState {
             .filter(|it| link.is_among(voters, it.id))
             .count();
         let preface = Preface {
-            drafter: self.index,
             announcement: self.announcement,
             holders,
             levels: gather.levels(),

@@ -10,7 +10,6 @@ use crate::Discard;
 use crate::fence::Index;
 use crate::fence::frames::{Piece, TextId};
 use crate::fence::timetable::Timetable;
-use crate::snapshot::hash;
 use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::mix::mix;
 
@@ -29,19 +28,14 @@ pub enum Text {
     Report(Vec<u8>),
 }
 
-impl Text {
-    /// What a lock and a vote name.
-    pub fn digest(&self) -> u64 {
-        hash(self)
-    }
-}
-
-/// The invariants: it follows a proposal only once that is chosen, and no other once it holds one whole.
+/// The invariant: it follows a text only once that is locked. At a relay all but the bytes go the same way for a
+/// proposal as for a report, since in a recovery a rover decides which there is.
 #[derive(Clone, Default)]
 pub(super) struct Spread {
     /// What it has of a launch before the locks, which they may not choose.
     draft: Option<(TextId, Blob)>,
-    /// The best text that it has met since.
+    /// The tag of a relay's list of acceptors. It follows their text, and until then the first that it meets.
+    own_list: Option<u8>,
     followed: Option<TextId>,
     blob: Blob,
     /// What has been sent from as far out as this station, so that it need not be again.
@@ -60,13 +54,23 @@ struct Neighbour {
 }
 
 impl Spread {
+    /// For a relay whose acceptors have this tag.
+    pub fn under(own_list: Option<u8>) -> Spread {
+        Spread {
+            own_list,
+            ..Spread::default()
+        }
+    }
+
     /// Takes the station's own draft, to launch it.
-    pub fn hold_draft(&mut self, text: &Text, timetable: &Timetable) {
-        let (is_proposal, digest) = (matches!(text, Text::Proposal(_)), text.digest());
+    pub fn hold_draft(&mut self, (digest, text): (u64, &Text), timetable: &Timetable) {
+        let is_proposal = matches!(text, Text::Proposal(_));
         // A report is padded too, since a relay that lacks it asks for a retry.
         let pieces = timetable.text_pieces();
         let blob = Blob::pack_padded(&digest, text, timetable.format().text_piece_len, pieces);
+        debug_assert!(is_proposal || blob.as_ref().is_some_and(|it| it.pieces() == pieces));
         let id = TextId {
+            list: self.own_list.expect("an acceptor has one"),
             is_proposal,
             digest,
         };
@@ -89,7 +93,7 @@ impl Spread {
     /// Follows the draft that it holds, if that has this `digest`.
     pub fn choose(&mut self, digest: u64) {
         if let Some(&(id, _)) = self.draft.as_ref().filter(|it| it.0.digest == digest) {
-            _ = self.follow(id);
+            _ = self.follow_at_relay(id);
         }
     }
 
@@ -107,6 +111,11 @@ impl Spread {
     /// Whether it lacks the text, or a rover beside it well may.
     pub fn is_short(&self, has_rovers: bool) -> bool {
         self.text.is_none() || has_rovers && self.sums_heard < self.blob.pieces() + SPARE_SUMS
+    }
+
+    /// The tag of the acceptors whose text it holds whole.
+    pub fn whole_list(&self) -> Option<u8> {
+        Some(self.text.as_ref().and(self.followed)?.list)
     }
 
     /// That of the proposal, as soon as one piece has come.
@@ -191,7 +200,9 @@ impl Spread {
 
     /// [`hear`](Self::hear) for a rover, which passes nothing on and so has no use for pieces of a whole.
     pub fn overhear(&mut self, piece: Piece) -> Result<(), Discard> {
-        self.follow(piece.text)?;
+        let rank = |it: TextId| (it.is_proposal, it.digest);
+        let is_better = Some(rank(piece.text)) > self.followed.map(rank);
+        self.follow(piece.text, is_better && self.proposal().is_none())?;
         self.add(piece);
         if self.text.is_some() {
             self.blob = Blob::default();
@@ -207,7 +218,7 @@ impl Spread {
         own_distance: u16,
         is_launch: bool,
     ) -> Result<(), Discard> {
-        self.follow(piece.text)?;
+        self.follow_at_relay(piece.text)?;
         self.sums_heard += usize::from(!is_launch);
         let progress = piece.progress;
         self.neighbours.insert(from, Neighbour { progress, offset });
@@ -218,14 +229,20 @@ impl Spread {
         Ok(())
     }
 
-    fn follow(&mut self, met: TextId) -> Result<(), Discard> {
-        if Some(met) > self.followed && self.proposal().is_none() {
+    fn follow_at_relay(&mut self, met: TextId) -> Result<(), Discard> {
+        let is_own = |it: TextId| Some(it.list) == self.own_list;
+        let is_better = self.followed.is_none_or(|it| is_own(met) && !is_own(it));
+        self.follow(met, is_better)
+    }
+
+    fn follow(&mut self, met: TextId, is_better: bool) -> Result<(), Discard> {
+        if is_better {
             let own = self.draft.take_if(|it| it.0 == met);
             *self = Spread {
                 draft: self.draft.take(),
                 followed: Some(met),
                 blob: own.map(|it| it.1).unwrap_or_default(),
-                ..Spread::default()
+                ..Spread::under(self.own_list)
             };
             self.unpack(met);
         }

@@ -12,11 +12,12 @@ use crate::fence::Index;
 use crate::fence::access::Appointment;
 use crate::fence::frames::{ACCEPTORS, Offer};
 use crate::fence::timetable::{POOLERS, Stage};
+use crate::snapshot::hash;
 
 /// The grades of how well an acceptor has heard. Of one grade, the earliest on the list is the proposer.
 const MERITS: usize = 8;
 
-/// The invariant: it drafts once, and has a proposal followed only if most of its list has locked that.
+/// The invariant: it drafts once, and has a text followed only if most of its list has locked that.
 ///
 /// No acceptor's draft stands in for another's. Whether two are equal would depend on the rovers.
 #[derive(Clone)]
@@ -27,7 +28,8 @@ pub(super) struct Acceptor {
     pub asks: bool,
     /// None for a forwarder, which neither drafts nor locks.
     merit: Option<u16>,
-    draft: Option<Text>,
+    /// After its digest, which a lock and a vote name.
+    draft: Option<(u64, Text)>,
 }
 
 impl Acceptor {
@@ -75,7 +77,7 @@ impl Acceptor {
         let is_rootless = has_gap && !is_up(&list.root);
         let is_first = stations.iter().flatten().find(|it| is_up(it)) == Some(&context.station);
         let grade = heard * usize::from(!is_rootless)
-            + MERITS / 2 * usize::from(context.carryover.is_senior);
+            + MERITS / 2 * usize::from(context.carryover.is_senior());
         // Only those that pool their rows are sure to have all.
         let grade = if place_among_live < POOLERS {
             grade
@@ -99,30 +101,29 @@ impl Acceptor {
     }
 
     /// Begins a block of offers.
-    pub fn offer(&mut self, draft: impl FnOnce() -> Text) {
+    pub fn offer(&mut self, context: &Context, draft: impl FnOnce() -> Text) {
         self.lock.forget_offers();
         if let Some(merit) = self.merit {
-            let digest = self.draft.get_or_insert_with(draft).digest();
+            let signed = |text: Text| (hash(&(context.sign, &text)), text);
+            let digest = self.draft.get_or_insert_with(|| signed(draft())).0;
             self.lock.offer(Offer { merit, digest });
         }
     }
 
     pub fn draft_digest(&self) -> Option<u64> {
-        self.draft.as_ref().map(Text::digest)
+        self.draft.as_ref().map(|it| it.0)
     }
 
     /// Readies the `spread` for a launch. Returns whether this is the proposer.
-    pub fn launch(&self, context: &Context, spread: &mut Spread, is_last: bool) -> bool {
+    pub fn launch(&self, context: &Context, spread: &mut Spread) -> bool {
         assert!(
             !context.is_barred,
             "an earlier start may have locked another draft"
         );
         let is_best = self.lock.best().map(|it| it.merit) == self.merit;
         let own = self.draft.as_ref().filter(|_| is_best);
-        own.inspect(|it| spread.hold_draft(it, &context.timetable));
-        // A report needs no lock.
-        let report = own.filter(|it| is_last && matches!(it, Text::Report(_)));
-        (self.lock.chosen().or(report.map(Text::digest))).inspect(|&it| spread.choose(it));
+        own.inspect(|it| spread.hold_draft((it.0, &it.1), &context.timetable));
+        self.lock.chosen().inspect(|&it| spread.choose(it));
         own.is_some()
     }
 }

@@ -24,10 +24,12 @@ pub(super) struct Context {
 /// What a relay brings to a run from those before it.
 #[derive(Clone, Copy)]
 pub(crate) struct Carryover {
-    /// The key of its snapshot, or 0 for none.
+    /// The key of its snapshot, or 0 for none. In a recovery rovers bear on this, so no plan may follow from it.
     pub snapshot: u64,
-    /// Whether it has played the last run from its start. If not it is seldom the proposer, so it needs no snapshot.
-    pub is_senior: bool,
+    /// The tag of the acceptors whose text it had in the last run, if it played that from its start.
+    pub last_list: Option<u8>,
+    /// Whether this play may need a snapshot from an earlier run.
+    pub has_past: bool,
     /// Whether listeners heard its answers unsteadily in its last run.
     pub was_heard_badly: bool,
     pub battery: u8,
@@ -39,11 +41,17 @@ impl Carryover {
     /// That of a relay which has played the last run well, and holds nothing.
     pub const PLAIN: Carryover = Carryover {
         snapshot: 0,
-        is_senior: true,
+        last_list: Some(0),
+        has_past: true,
         was_heard_badly: false,
         battery: 0,
         runs_played: 0,
     };
+
+    /// Any other is seldom the proposer, so it needs no snapshot.
+    pub fn is_senior(&self) -> bool {
+        self.last_list.is_some()
+    }
 }
 
 impl Context {

@@ -7,7 +7,7 @@ use super::super::gather::{Gather, Turn};
 use super::context::Context;
 use super::roll::Attendee;
 use super::route::Route;
-use crate::fence::frames::{Ask, BlobShare, Cargo, Delivery, Gathered, Lacked};
+use crate::fence::frames::{Ask, BlobShare, Cargo, Delivery, Gathered, Kind, Lacked};
 use crate::fence::timetable::Stage;
 use crate::wire::mix::mix;
 
@@ -139,11 +139,15 @@ impl Gathering {
             (block.stage == Stage::Gather && turn.front < u16::MAX).then_some(())?;
             let fetch = route.context.timetable.budget().fetch;
             let is_full = block.index == route.context.timetable.last(Stage::Gather);
-            let [is_first, fetches] = fetch.map(|end| is_full && offset < end);
+            // No relay may ask for a retry on its snapshot's account. So in case none comes, the snapshot takes the
+            // rows' time in the quick play: near the root at once, and from afar in the second run.
+            let is_near = is_full || turn.is_central;
+            let may_go = is_near || !self.blobs.has_new_offer(Kind::Replica);
+            let [is_first, fetches] = fetch.map(|end| may_go && offset < end);
             let replica = || {
                 let news = news(Lane::Replica, Way::Around).or_else(|| news(Lane::Replica, onward));
                 // Frames are lost, and near the root nobody is further on to make up for one.
-                let repeats = is_first && turn.is_central || draw % 2 == 0;
+                let repeats = is_first && turn.is_central || is_near && draw % 2 == 0;
                 news.or_else(|| repeats.then(|| due(Lane::Replica, Way::Around))?)
             };
             (fetches.then(replica).flatten())

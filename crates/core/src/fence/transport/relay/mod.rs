@@ -17,11 +17,12 @@
 //! 1. Blocks begin in their order, and each at most once.
 //! 2. Its list of acceptors is fixed before it takes or sends any entry.
 //! 3. A start that may not be the first of its run makes no entry, and is no acceptor.
-//! 4. A proposal that it holds whole never changes.
+//! 4. A text of its own acceptors never changes.
 //! 5. It takes votes, and word of a quorum, only for a proposal that it follows.
 //!
 //! No frame can break one. A frame is parsed whole before any part sees it, and a bad one is a [`Discard`].
-//! Nothing from a rover's frame reaches the scheduler, or bears on whether the run commits.
+//! Nothing from a rover's frame reaches the scheduler. In a recovery a rover decides whether the text is a proposal,
+//! and so which snapshot each relay holds in later runs. So neither of those reaches it either.
 
 mod acceptor;
 mod cell;
@@ -82,6 +83,8 @@ pub struct Relay {
     pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
     entry: Option<u64>,
+    /// As in a [`frames::RetryRequest`].
+    last_list: Option<u8>,
     entries: Tally,
     votes: Tally,
     is_decided: bool,
@@ -148,6 +151,7 @@ impl Relay {
             acceptor: None,
             spread: spread::Spread::default(),
             entry: None,
+            last_list: None,
             entries: Tally::default(),
             votes: Tally::default(),
             is_decided: false,
@@ -158,6 +162,7 @@ impl Relay {
     /// The same relay after the runs that have left it this.
     pub(super) fn with(mut self, carryover: Carryover) -> Relay {
         self.context.carryover = carryover;
+        self.last_list = carryover.last_list.filter(|_| carryover.has_past);
         self
     }
 
@@ -173,8 +178,8 @@ impl Relay {
         self.block = *block;
         self.scheduler.begin(block);
         let (context, route) = (&self.context, route!(self));
-        if block.index > context.timetable.last(Naming) {
-            self.naming.close();
+        if block.index > context.timetable.last(Naming) && self.naming.close() {
+            self.spread = spread::Spread::under(self.naming.outcome().map(|it| it.name.tag()));
         }
         let ends_watch = context.timetable.blocks()[block.index - 1].ends_watch();
         if ends_watch || block.stage == VoterEntries {
@@ -217,9 +222,9 @@ impl Relay {
             }
             RetryRequests => {
                 let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
-                // That its disk is behind must not count: a rover ends that, and posts would hear it.
+                self.last_list.take_if(|_| is_again);
                 let lacks = self.naming.outcome().is_some_and(|list| match is_again {
-                    false => context.carryover.snapshot > list.listed.holdings.snapshot,
+                    false => context.carryover.has_past && !list.listed.has_senior,
                     true => self
                         .spread
                         .is_short(context.layout.colour(context.station).is_some()),
@@ -253,11 +258,13 @@ impl Relay {
             Offers => {
                 let entries = self.entries();
                 let draft = || drafter.draft(&entries, self.gathering.rows());
-                self.acceptor.iter_mut().for_each(|it| it.offer(draft));
+                self.acceptor
+                    .iter_mut()
+                    .for_each(|it| it.offer(context, draft));
             }
             Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
             Launch => {
-                let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread, is_again);
+                let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread);
                 let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
                 // One whose draft has lost, or that has a list of its own, would only jam the retry.
                 let is_chosen = |it: &Acceptor| it.lock.chosen() == it.draft_digest();
@@ -265,9 +272,7 @@ impl Relay {
                     .set_proposer(acceptor.is_some_and(|it| !block.is_retry || is_chosen(it)));
             }
             Spread if is_again => self.spread.recall(),
-            Spread => {
-                _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread, true))
-            }
+            Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
             Decision => {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
                 self.is_decided = self.spread.proposal().is_some_and(is_quorum);
@@ -323,7 +328,10 @@ impl Relay {
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
             Watch if !block.ends_watch() => out.emit(&self.hearsay.heard()),
             Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
-            RetryRequests => out.emit(&frames::RetryRequest(scheduler.retries)),
+            RetryRequests => out.emit(&frames::RetryRequest {
+                asks: scheduler.retries,
+                last_list: self.last_list,
+            }),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
             Pool if block.asker(offset).is_some() && !self.acceptor.as_ref()?.asks => None,
             Pool if block.asker(offset).is_some() => {
@@ -386,16 +394,6 @@ impl Relay {
         if self.binding().is_none() {
             return Err(Discard::Unexpected);
         }
-        let held = self.spread.proposal().and(self.spread.digest());
-        let heard = self.dispatch(offset, body, of);
-        assert!(
-            held.is_none() || held == self.spread.digest(),
-            "a whole proposal stays"
-        );
-        heard
-    }
-
-    fn dispatch(&mut self, offset: usize, body: &[u8], of: &dyn Received) -> Result<(), Discard> {
         let (context, block, route) = (&self.context, &self.block, route!(self));
         let frame = Incoming::new(context.format(), body)?;
         // Each is an error only in a block in which the frame must be from such a sender.
@@ -450,7 +448,12 @@ impl Relay {
                 self.hearsay.note(context, from);
                 (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
             }
-            RetryRequests => self.scheduler.retries |= frame.parse::<frames::RetryRequest>()?.0,
+            RetryRequests => {
+                let frames::RetryRequest { asks, last_list } = frame.parse()?;
+                // Parts that had different texts have been apart, so one may lack the other's snapshot.
+                let was_apart = last_list.is_some_and(|it| it != *self.last_list.get_or_insert(it));
+                self.scheduler.retries |= asks || was_apart;
+            }
             Pool if let Some(place) = block.asker(offset) => {
                 self.gathering.hear_lacked(place, frame.parse()?)
             }

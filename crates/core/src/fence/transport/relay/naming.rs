@@ -33,7 +33,7 @@ impl AcceptorList {
         context: &Context,
         heard: impl Iterator<Item = (Index, Sign)> + Clone,
         is_weak: bool,
-        holdings_of: impl FnOnce(&[Sign]) -> Holdings,
+        holdings_of: impl FnOnce(&[Sign]) -> (Holdings, bool),
     ) -> Option<AcceptorList> {
         let (layout, root) = (&context.layout, context.station);
         let apart_m = ACCEPTORS_APART * layout.fence().design.reach_m;
@@ -60,9 +60,11 @@ impl AcceptorList {
             return None;
         }
         let acceptors = Vec::from_iter(chosen.into_iter().map(|(_, sign)| sign));
+        let (holdings, has_senior) = holdings_of(&acceptors);
         let listed = NamedList {
             distance: 0,
-            holdings: holdings_of(&acceptors),
+            holdings,
+            has_senior,
             is_weak,
             acceptors,
         };
@@ -113,8 +115,9 @@ impl BestList {
         }
     }
 
-    pub fn close(&mut self) {
-        self.is_closed = true;
+    /// Returns whether it was open.
+    pub fn close(&mut self) -> bool {
+        !core::mem::replace(&mut self.is_closed, true)
     }
 
     /// The best so far, which may yet change.

@@ -94,7 +94,7 @@ impl Roll {
         Some(RollAnswer {
             reply: scheduler.roll_call().sending(offset)?,
             snapshot_age: snapshot_age(context),
-            is_senior: own.is_senior,
+            is_senior: own.is_senior(),
             battery: own.battery,
         })
     }
@@ -175,17 +175,20 @@ impl Roll {
         let further = hearsay.listeners().iter().map(|it| (it.station, it.sign));
         let answered = self.answers.iter().map(|(&station, &sign)| (station, sign));
         AcceptorList::of_root(context, answered.chain(further), is_weak, |acceptors| {
-            Holdings {
-                snapshot: self.oldest_snapshot(context, acceptors),
+            let (snapshot, has_senior) = self.oldest_snapshot(context, acceptors);
+            let holdings = Holdings {
+                snapshot,
                 announcement,
-            }
+            };
+            (holdings, has_senior)
         })
     }
 
-    /// The key of the oldest that a likely proposer among the `acceptors` holds. Holders of a newer one send that.
-    fn oldest_snapshot(&self, context: &Context, acceptors: &[Sign]) -> u64 {
+    /// The key of the oldest that a likely proposer among the `acceptors` holds, and whether those are seniors.
+    /// Holders of a newer one send that.
+    fn oldest_snapshot(&self, context: &Context, acceptors: &[Sign]) -> (u64, bool) {
         let own = Held {
-            is_senior: context.carryover.is_senior,
+            is_senior: context.carryover.is_senior(),
             age: snapshot_age(context),
         };
         let held = |it: &Sign| {
@@ -197,11 +200,12 @@ impl Roll {
         let mut poolers = acceptors.iter().take(POOLERS).filter_map(held);
         let has_senior = poolers.any(|it| it.is_senior);
         let likely = (acceptors.iter().filter_map(held)).filter(|it| it.is_senior || !has_senior);
-        match likely.map(|it| it.age).max().unwrap_or(own.age) {
+        let key = match likely.map(|it| it.age).max().unwrap_or(own.age) {
             age if age == own.age => context.carryover.snapshot,
             RollAnswer::OLD => 0,
             age => last_run_s_key(context).saturating_sub(age.into()),
-        }
+        };
+        (key, has_senior)
     }
 
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
