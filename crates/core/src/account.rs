@@ -282,6 +282,7 @@ impl Account {
         let is_client =
             fleet.fence().is_some() && self.snapshot.header().is_some_and(|it| it.voters.is_fixed);
         let caveat = (self.caveat).filter(|&it| !is_client || it != Caveat::Copied);
+        let caveat = caveat.or(keeper.sits_out.then_some(Caveat::Cramped));
         let committed = self.saver.head.committed.filter(|_| caveat.is_none());
         let mut entry = Entry {
             claim: keeper.claim(run, &self.snapshot, committed),

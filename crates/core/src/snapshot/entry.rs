@@ -30,7 +30,8 @@ pub(crate) enum Caveat {
     /// Its folder is a copy, whose original may be further or voting, or it was killed in a run of a wrong
     /// clock. So a proposal of any run may rest on its id. It has held none since.
     Copied,
-    /// Its values did not fit beside the lags of a very old snapshot, so it has none and is no member.
+    /// It has no values and is no member. They did not fit beside the lags of a very old snapshot, or
+    /// only a commit can tell which of its inputs go on into a new season.
     Cramped,
 }
 

@@ -214,7 +214,7 @@ impl Snapshot {
         }
         for &(id, entry) in entries {
             let mut row = rows.get(id);
-            let name = head.name_of(&entry, row);
+            let name = head.name_of(fleet, &entry, row);
             if let Some(claim) = entry.claim {
                 handovers::note(
                     &mut handovers,
@@ -312,7 +312,7 @@ fn bundles<'a>(
 impl Head {
     /// The name under which `entry` writes `row`, if it counts: its values must go on from the row's,
     /// and be of this season.
-    fn name_of(&self, entry: &Entry, row: Row) -> Option<Name> {
+    fn name_of(&self, fleet: &Fleet, entry: &Entry, row: Row) -> Option<Name> {
         let (run, commits) = (self.run()?, count(entry.committed));
         let snapshot = entry.snapshot.map(|it| it.run);
         let (counts, term) = match entry.claim {
@@ -322,7 +322,11 @@ impl Head {
                 term_of(claim, (run, commits), row),
             ),
         };
-        let is_sound = entry.caveat.is_none() && commits >= count(self.season_from);
+        // Until it has committed a run of the fleet's season, a rover enters what its log has beyond
+        // the last row that it knows. That is too much if the old season has a later one.
+        let is_carried = self.season() == fleet.season()
+            && (row.name.run <= entry.committed || row.name.run >= self.season_from);
+        let is_sound = entry.caveat.is_none() && (commits >= count(self.season_from) || is_carried);
         (counts && is_sound).then(|| Name {
             epoch: self.epoch(),
             term,

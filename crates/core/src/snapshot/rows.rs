@@ -61,7 +61,7 @@ impl RowSalt {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Row {
     /// The last entry that counted, and its values. Only rovers compute with those.
     pub name: Name,

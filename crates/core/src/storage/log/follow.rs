@@ -1,5 +1,6 @@
 //! All of recovery: after a commit, the log either has its row or it has a gap.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use core::ops::Range;
@@ -96,7 +97,88 @@ impl Log {
         edit: &mut Edit,
     ) -> Result<Option<Followed>, StoreError> {
         let (name, mut followed) = (sight.row.name, Followed::default());
-        let (is_own, is_new_season) = (self.has_row(sight), sight.season > self.season);
+        let is_own = self.has_row(sight);
+        // An entry from the old season has written the row, so that season ended with the log's own.
+        let was_carried = is_own && sight.season > self.season && name.run >= sight.season_from;
+        let closing = was_carried.then(|| self.own_sight(sight.run, sight.season, sight.season_from));
+        for sight in closing.iter().chain([sight]) {
+            if !self.take_row(sight, is_own, &mut followed, edit)? {
+                return Ok(None);
+            }
+        }
+        for mut handover in sight.handovers.iter().copied() {
+            handover.until = handover.until.or(name.run);
+            self.handovers.retain(|it| it.epoch != handover.epoch);
+            self.handovers.push(handover);
+        }
+        self.last_rows.dedup();
+        keep_last(&mut self.handovers, MOST_GAPS);
+        keep_last(&mut self.gaps, MOST_GAPS);
+        keep_last(&mut self.last_rows, 16 * MOST_GAPS);
+        // No later snapshot builds on an entry that this one has passed over.
+        self.stints.retain(|it| it.last > sight.run);
+        self.entered.take_if(|run| *run <= sight.run);
+        self.followed = Some(sight.run);
+        self.is_new &= name.run.is_none();
+        Ok(Some(followed))
+    }
+
+    /// What the commit of `run` would say in `season`, if the row is still the log's own.
+    fn own_sight(&self, run: Run, season: u32, season_from: Option<Run>) -> Sight {
+        let row = Row {
+            name: self.row,
+            values: self.base,
+            ..Row::default()
+        };
+        Sight {
+            run,
+            row,
+            claim: None,
+            season,
+            season_from,
+            handovers: Vec::new(),
+        }
+    }
+
+    /// Its values in `run`.
+    pub(super) fn values_in(&self, run: Run) -> Values {
+        match self.last_due > run {
+            true => self.earlier_totals,
+            false => self.totals,
+        }
+    }
+
+    /// The same in a later `season` than its own, if its row is the last of that. None if the end of
+    /// its season may drop an input, which only a commit can decide.
+    pub(super) fn values_carried_into(
+        &self,
+        season: u32,
+        run: Run,
+        edit: &Edit,
+    ) -> Result<Option<Values>, StoreError> {
+        let (mut log, mut trial) = (Box::new(self.clone()), Edit::of(edit));
+        for place in self.first_pending(edit)?..self.len {
+            let is_correction =
+                |it: Logged| it.state == State::Held && matches!(it.change, Change::Subtract(_));
+            if self.get(place, edit)?.is_some_and(is_correction) {
+                return Ok(None);
+            }
+        }
+        let sight = self.own_sight(run.saturating_sub(1), season, Some(run));
+        let mut followed = Followed::default();
+        let fits = log.take_row(&sight, true, &mut followed, &mut trial)?;
+        Ok((fits && followed.dropped == 0).then(|| log.values_in(run)))
+    }
+
+    /// Returns whether the row and the pending inputs fit their fields.
+    fn take_row(
+        &mut self,
+        sight: &Sight,
+        is_own: bool,
+        followed: &mut Followed,
+        edit: &mut Edit,
+    ) -> Result<bool, StoreError> {
+        let (name, is_new_season) = (sight.row.name, sight.season > self.season);
         let old_tallies = self.base;
         let may_pass_total = self.last_total_season > sight.season && name.run > self.row.run;
         let needs_replay = !is_own || is_new_season || may_pass_total;
@@ -132,32 +214,12 @@ impl Log {
             (self.season, self.of_next_season) = (sight.season, Values::default());
             self.season_from = Some(sight.run).filter(|_| is_own).or(sight.season_from);
         }
-        if let Some(first) = first {
-            self.last_rows.extend(self.row.run);
-            let closed = sight
-                .season_from
-                .filter(|_| is_new_season)
-                .zip(Some(old_tallies));
-            let gap = followed.gap;
-            if !self.replay(first, (sight.run, gap, closed), &mut followed, edit)? {
-                return Ok(None);
-            }
-        }
-        for mut handover in sight.handovers.iter().copied() {
-            handover.until = handover.until.or(name.run);
-            self.handovers.retain(|it| it.epoch != handover.epoch);
-            self.handovers.push(handover);
-        }
-        self.last_rows.dedup();
-        keep_last(&mut self.handovers, MOST_GAPS);
-        keep_last(&mut self.gaps, MOST_GAPS);
-        keep_last(&mut self.last_rows, 16 * MOST_GAPS);
-        // No later snapshot builds on an entry that this one has passed over.
-        self.stints.retain(|it| it.last > sight.run);
-        self.entered.take_if(|run| *run <= sight.run);
-        self.followed = Some(sight.run);
-        self.is_new &= name.run.is_none();
-        Ok(Some(followed))
+        let Some(first) = first else {
+            return Ok(true);
+        };
+        self.last_rows.extend(self.row.run);
+        let closed = (sight.season_from.filter(|_| is_new_season)).zip(Some(old_tallies));
+        self.replay(first, (sight.run, followed.gap, closed), followed, edit)
     }
 
     /// An input with no key may stand for those of several entries, of which the log's own row, with this

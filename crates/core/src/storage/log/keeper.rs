@@ -47,6 +47,8 @@ pub(crate) struct Keeper {
     pub is_overflowing: bool,
     /// Up to which date the row is early, if this start has written it so.
     pub row_early_until: Run,
+    /// Whether its last entry has the tallies of a season that is over, and so must not count.
+    pub sits_out: bool,
 }
 
 /// What has happened at the node. Each step waits its turn for the disk.
@@ -116,6 +118,7 @@ impl Keeper {
             unproven_from: None,
             is_overflowing: false,
             row_early_until: 0,
+            sits_out: false,
         };
         keeper.claim_after(None, is_first);
         keeper
@@ -253,7 +256,7 @@ impl Keeper {
                 self.claim_after(time.run(), false);
             }
             Step::DoubtUntil(run) => self.log.early_until = self.log.early_until.max(run),
-            Step::Enter(run) => self.enter(run),
+            Step::Enter(run) => self.enter(run, edit)?,
             Step::End(mut outcome, sight) => {
                 self.end(&mut outcome, sight.as_deref(), edit, ended)?;
                 ended.outcomes.push(*outcome);
@@ -266,16 +269,18 @@ impl Keeper {
         Ok(())
     }
 
-    fn enter(&mut self, run: Run) {
+    fn enter(&mut self, run: Run, edit: &Edit) -> Result<(), StoreError> {
         if self.needs_next_salt {
             self.change_salt_after(run.checked_sub(1));
         }
         let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
         assert!(log.last_due <= run + 1, "an input is due in the next run");
-        (log.entered, log.entry) = match log.last_due > run {
-            true => (Some(run), log.earlier_totals),
-            false => (Some(run), log.totals),
+        let values = match self.fleet.season() {
+            season if season > log.season => log.values_carried_into(season, run, edit)?,
+            _ => Some(log.values_in(run)),
         };
+        self.sits_out = values.is_none();
+        (log.entered, log.entry) = (Some(run), values.unwrap_or(log.values_in(run)));
         match log.stints.last_mut() {
             Some(it) if (it.writer, it.epoch) == (writer, epoch) => it.last = run,
             _ => log.stints.push(Stint {
@@ -285,6 +290,7 @@ impl Keeper {
                 last: run,
             }),
         }
+        Ok(())
     }
 
     /// Completes `outcome`, which says whether the carrier has heard a copy.
