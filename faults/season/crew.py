@@ -33,6 +33,7 @@ class Errand:
     task: asyncio.Task[None] | None = None
     # The epoch whose start it last said it waits for, or the run after which it wants another.
     awaited: tuple[str, int] | None = None
+    has_waited: bool = False
     has_spoken: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, line: str) -> None:
@@ -226,7 +227,8 @@ class Crew:
                     "unchanged", **change, errors=errors, has_waited=bool(errand.awaited)
                 )
             # What befell the station during a wait is no reason to give the change up.
-            if told or not errand.awaited:
+            errand.has_waited |= bool(errand.awaited)
+            if told or not (errand.awaited or (errand.has_waited and "is silent" in errors)):
                 self.open.remove(errand)
 
         errand.awaited, errand.change["since"] = None, self.site.at
@@ -251,9 +253,7 @@ class Crew:
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)
                 if not errand.via.answers or errand.awaited in await self.state_of(errand.via):
-                    # A theft is signed as its wait begins.
-                    if errand.change["kind"] != "stolen":
-                        errand.change["since"] = self.site.at
+                    errand.change["since"] = self.site.at
                     break
                 await self.listen_to(errand)
             draw = self.site.draw(f"again {errand.change['change']}")
@@ -352,6 +352,9 @@ class Crew:
             hardware={it.name: it.is_rover for it in new},
             crew=told.get("crew"),
         )
+        # A move that has nothing left to do names the epoch that made it.
+        if told["epoch"] < self.last_epoch and told["epoch"] in self.epochs:
+            return
         self.epochs.setdefault(told["epoch"], (change, new))
         self.last_first_run, self.last_epoch = first_run, told["epoch"]
         if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest"):

@@ -49,7 +49,7 @@ pub(crate) fn objection(
 fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
     let own = &facts.stations[&station];
     let (mut found, mut at_most, mut before) = (Sits::No, Sits::Surely, facts.followed(run));
-    while let Some(earlier) = before.filter(|&it| it < run) {
+    while let Some(earlier) = before.filter(|it| (facts.season_start(run)..run).contains(it)) {
         let Some(decision) = facts.decisions.get(&earlier) else {
             // Nobody told that run, so it may have named anyone, and followed the last that was told.
             at_most = Sits::Perhaps;
@@ -59,10 +59,9 @@ fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
             before = facts.decisions.range(..earlier).next_back().map(|it| *it.0);
             continue;
         };
-        // A run with no members leaves the coordinator in place, unless it is the first that its season commits.
+        // A run with no members leaves the coordinator in place.
         if decision.result["count"] == 0 {
-            let season = facts.season_start(run)..earlier;
-            before = facts.followed(earlier).filter(|it| season.contains(it));
+            before = facts.followed(earlier).filter(|&it| it < earlier);
             continue;
         }
         if decision.result["coordinator"] != station {

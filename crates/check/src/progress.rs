@@ -155,10 +155,18 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
 }
 
 /// A rover that has lost a disk sits out until it has stayed joined for a whole run and committed it. A
-/// new season asks as much of every rover. A restart on a sound disk excuses nothing.
+/// new season asks as much of one that did not commit the old one's last run as a member. A restart on a sound disk excuses nothing.
 fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Run) -> bool {
     let own = &facts.stations[&station];
-    let old_season = facts.season_start(run).checked_sub(1).map(|it| it as i64);
+    let counts = |it| {
+        own.committed(it)
+            && facts
+                .decisions
+                .get(&it)
+                .is_some_and(|it| it.counts(station))
+    };
+    let old_season = facts.season_start(run).checked_sub(1);
+    let old_season = old_season.filter(|&it| !counts(it)).map(|it| it as i64);
     let restart = own.new_disks.range(..=run as i64).next_back().copied();
     let Some(restart) = restart.max(old_season) else {
         return false;

@@ -38,15 +38,15 @@ def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -
     is_gone = any(
         it["station"] == order["to"] and it["first_run"] <= answer["at"] + 1 for it in changes
     )
+    has_receipt = any(has_shown_receipt(record, order["to"], it) for it in carriers)
     match answer["fate"]:
         case "delivered":
             return answer["run"] in carriers
         case "withdrawn":
             # A gateway withdraws its orders to a rover that has left the fleet.
             is_asked = any(it["key"] == order["key"] for it in record.of_type["withdrawing"])
-            return is_asked or (is_gone and order["way"] == "mqtt")
+            return is_asked or (is_gone and order["way"] == "mqtt" and not has_receipt)
         case "expired":
-            has_receipt = any(has_shown_receipt(record, order["to"], it) for it in carriers)
             return answer["at"] >= last_run and (has_lost_it or not has_receipt)
         case "refused":
             return (is_gone or answer["at"] >= last_run) and (has_lost_it or not carriers)

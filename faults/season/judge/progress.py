@@ -25,7 +25,7 @@ def judge_progress(record: Record, verdict: Verdict) -> None:
     for run, machine in owed:
         if machine not in record.commits.get(run, ()):
             missed.append((id_of(machine), run, "did not commit"))
-        elif id_of(machine) not in record.members.get(run, ()) and has_places(record, run):
+        elif id_of(machine) not in record.members.get(run, ()) and has_place(record, machine, run):
             missed.append((id_of(machine), run, "is excluded"))
     is_enough = 100 * (len(owed) - len(missed)) >= record.settings["min_progress"] * len(owed)
     for it in missed:
@@ -78,8 +78,9 @@ def owed_in(record: Record, run: int) -> set[str]:
     return sound if all(len(it & sound) >= quorum for it in rosters) else set()
 
 
-def has_places(record: Record, run: int) -> bool:
-    return run not in record.season_starts and (not record.relays or has_keeper(record, run))
+def has_place(record: Record, machine: str, run: int) -> bool:
+    sits_out = run in record.season_starts and awaits_season(record, machine, run, run)
+    return not sits_out and (not record.relays or has_keeper(record, run))
 
 
 def spare_relays(record: Record) -> int:
@@ -120,7 +121,7 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     """With no fence, one that missed the commit of an epoch catches up from the beacon of its next whole run.
-    If the runs have moved, it must first search for them. So must one on a fence that was on, and cut off."""
+    If the runs have moved, it must first search for them."""
     machine, later = fault.get("machine"), range(math.ceil(fault["until"]), run)
 
     def is_behind(change: Line) -> bool:
@@ -135,14 +136,28 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     whole = sum(is_whole(record, machine, it) for it in later if not record.rests_in(it))
     has_moved = any(it["kind"] not in KEEP_TIMETABLE for it in missed)
     searches = has_moved and is_behind(missed[-1])
-    is_excused = not record.relays or (searches and fault["kind"] == "cut")
-    return is_excused and whole <= RUNS_BETWEEN_SEARCHES * searches
+    return not record.relays and whole <= RUNS_BETWEEN_SEARCHES * searches
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
-    """New hardware sits out one committed run, and so does every rover in a new season."""
+    """New hardware sits out one committed run, and so may a rover in a new season."""
     since = record.season_of(run - 1)
+    since *= awaits_season(record, machine, since, run)
     return (machine.endswith("@0") and not since) or has_committed(record, machine, since, run)
+
+
+def awaits_season(record: Record, machine: str, season: int, run: int) -> bool:
+    """Whether the rover has missed the last run that may have counted it before `season`, or has a
+    correction that none has counted."""
+    station = id_of(machine)
+    struck = {it["at"] // 1 for it in record.faults if it.get("machine") == machine and it["at"] % 1}
+    runs = (it for it in record.epochs if it < season)
+    counted = [it for it in runs if station in record.members.get(it, [station] * (it in struck))]
+    requests = (it for it in record.of_type["request"] if it["station"] == station)
+    corrections = (it for it in requests if it.get("add", 0) < 0 and it["at"] < run + 1)
+    fates = ([told.get("run", season) for told in record.finals(it["key"])] for it in corrections)
+    has_missed = bool(counted) and not has_committed(record, machine, max(counted), run)
+    return has_missed or any(min(it, default=season) >= season for it in fates)
 
 
 def has_committed(record: Record, machine: str, since: float, before: int) -> bool:

@@ -38,10 +38,13 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     // A theft that was signed while the change before it was under way.
     let mut signed: Option<Box<Outcome>> = None;
     let (mut retries, mut runs_apart, mut has_waited) = (0, 0, false);
+    let mut passed_over = None;
     loop {
         let target = change.target();
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
         let mut via = Via::open(&target.via, &folders, catalog)?;
+        via.is_passed_over =
+            passed_over.is_some() && passed_over == via.pending.as_ref().map(Roster::serial);
         // One that has just caught up with a rival is with its fleet again after a run.
         if has_waited && !via.is_with_fleet && runs_apart < RUNS_AWAITED {
             drop(turn);
@@ -76,7 +79,10 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
         drop(turn);
         let target = change.target();
         match step {
-            Step::WaitFor(other) => await_turn(&via, &other, target)?,
+            Step::WaitFor(other) => {
+                let is_theft = matches!(change, Change::Stolen { .. });
+                passed_over = await_turn(&via, &other, target, is_theft)?.then(|| other.serial());
+            }
             Step::Tell(mut outcome) => {
                 let own = signed
                     .take()
@@ -215,12 +221,13 @@ fn go_ahead(
     {
         return Ok(None);
     }
-    // Runs that commit without it show that no quorum holds it.
-    let is_passed_over =
-        (via.status.last_commit).is_some_and(|it| it.run >= *first_run && it.command.is_none());
     // Two that start from different stations in one run race for the air, and the theft may lose.
+    // One that is merely late may have spread in the last run, and be committed by the next.
+    let is_late =
+        (via.status.last_commit).is_some_and(|it| it.run >= *first_run && it.command.is_none());
     let is_in_time = |it: &Draft| {
-        it.roster.first_run < first_run + Run::from(via.holds_it_alone) || is_passed_over
+        it.roster.first_run < first_run + Run::from(via.holds_it_alone)
+            || is_late && (via.holds_it_alone || via.is_passed_over)
     };
     // Rovers that are stolen together go out together, unless that would leave no quorum.
     if !is_forced && pending.is_theft && pending.new_hardware().is_empty() {

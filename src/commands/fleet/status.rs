@@ -71,7 +71,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
     let folders = OperatorFolders::around(&target.fleet)?;
     let mut via = Via::open(&target.via, &folders, catalog)?;
     while let Some(pending) = via.pending.as_ref().filter(|_| target.wait) {
-        await_turn(&via, pending, target)?;
+        await_turn(&via, pending, target, false)?;
         via = Via::open(&target.via, &folders, catalog)?;
     }
     let (roster, status) = (&via.parent.roster, &via.status);

@@ -41,6 +41,8 @@ pub(super) struct Via<'a> {
     pub pending: Option<Roster>,
     /// Whether it was given that, and has heard no other station to have it.
     pub holds_it_alone: bool,
+    /// Whether this command has seen runs commit without it, which shows that no quorum holds it.
+    pub is_passed_over: bool,
     /// Whether it heard most of its fleet in its last run. Only then does it speak for the others.
     pub is_with_fleet: bool,
     pub catalog: &'a Catalog,
@@ -84,6 +86,7 @@ impl<'a> Via<'a> {
                 holds_it_alone: !unspread_epochs(&folder, catalog)
                     .unwrap_or_default()
                     .is_empty(),
+                is_passed_over: false,
                 pending: held.pop().filter(|it| it.epoch > parent.roster.epoch),
                 folder,
                 status,

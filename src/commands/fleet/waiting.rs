@@ -75,8 +75,15 @@ pub(super) fn await_run(via: &Via, target: &Target) -> Result<()> {
     watch(via, target, &why, |it| Ok(it.last_run > last))
 }
 
-/// Returns once the `other` change is no longer under way at the station.
-pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<()> {
+/// Returns once the `other` change is no longer under way at the station. A theft also stops, and returns true,
+/// once a run has committed without the other though that has had time to spread.
+pub(super) fn await_turn(
+    via: &Via,
+    other: &Roster,
+    target: &Target,
+    is_theft: bool,
+) -> Result<bool> {
+    let (may_pass, mut is_passed_over) = (is_theft && !via.is_passed_over, false);
     let Roster {
         epoch, first_run, ..
     } = *other;
@@ -85,15 +92,20 @@ pub(super) fn await_turn(via: &Via, other: &Roster, target: &Target) -> Result<(
         !target.dry_run && (target.wait || first_run <= via.next_run()? + via.runs(RUNS_AHEAD)),
         "{under_way}, so nothing has been changed: repeat this once it has begun, or say --wait"
     );
-    let until = first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
+    let due = first_run.max(via.next_run()?);
+    let until = due + via.runs(RUNS_AWAITED);
     watch(via, target, &under_way, |status| {
-        let is_over = (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
+        let last = status.last_commit.filter(|_| may_pass);
+        is_passed_over = last.is_some_and(|it| it.run > due && it.command.is_none());
+        let is_over =
+            is_passed_over || (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
         ensure!(
             is_over || status.last_run < Some(until),
             "{under_way}, but has not begun at that station, so this change is not in force. If the station is cut off, repeat this --via another"
         );
         Ok(is_over)
-    })
+    })?;
+    Ok(is_passed_over)
 }
 
 /// Returns true once a run has committed in the epoch `own` or a descendant, and false if a rival has won. A

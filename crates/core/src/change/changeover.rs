@@ -216,6 +216,9 @@ impl Changeover {
     /// Acts on what the `node` has heard so far, and gives it the command to carry.
     pub fn follow(&mut self, node: &mut Node) {
         self.holdings.named = node.named();
+        if self.is_between_runs(node) {
+            self.contact.note_start(&self.fleet, node);
+        }
         let may_switch = self.may_switch(node);
         let is_sighted = may_switch && self.courier.as_mut().is_some_and(Courier::take_sighting);
         if let Some(Pending {

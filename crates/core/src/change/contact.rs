@@ -1,9 +1,10 @@
 //! When a station searches for a later epoch's beacon, and whether it has others to tell of one.
 
-use crate::{Fleet, Node, Run, RunReport, Stall, StationId};
+use crate::{Fleet, Node, Run, RunReport, Stall, StationId, Time};
 
-/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks. So it makes
-/// 18 in 101 runs, five or six apart. As 101 is prime, they cannot keep missing a fleet that rests.
+/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks. So after the
+/// first few it makes 18 in 101 runs, five or six apart. As 101 is prime, they cannot keep missing a fleet that rests.
+const FIRST_SEARCHES: u64 = 6;
 const SEARCHES: u64 = 18;
 const RUNS_FOR_SEARCHES: u64 = 101;
 
@@ -55,12 +56,20 @@ impl Contact {
             && stall.is_some_and(|it| it != Stall::TooFewVotes);
     }
 
+    /// A start between two runs passes no deadline, though an earlier one may have missed the last run.
+    pub fn note_start(&mut self, fleet: &Fleet, node: &Node) {
+        if let (None, Some(run)) = (self.last_ended, node.time().and_then(Time::run)) {
+            let played = run - run % fleet.rest();
+            self.was_away = played >= fleet.link().start.run && node.heard_run() < Some(played);
+        }
+    }
+
     pub fn note_beacon(&mut self) {
         self.searches_until = self.last_ended.map(|run| run + PERIODS_TO_SEARCH_ON);
     }
 
     pub fn searches(&self) -> bool {
-        let is_turn = |it| it * SEARCHES % RUNS_FOR_SEARCHES < SEARCHES;
+        let is_turn = |it| it < FIRST_SEARCHES || it * SEARCHES % RUNS_FOR_SEARCHES < SEARCHES;
         self.was_away
             || self.last_ended < self.searches_until
             || self.runs_apart.checked_sub(1).is_some_and(is_turn)

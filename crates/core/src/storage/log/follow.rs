@@ -100,7 +100,8 @@ impl Log {
         let is_own = self.has_row(sight);
         // An entry from the old season has written the row, so that season ended with the log's own.
         let was_carried = is_own && sight.season > self.season && name.run >= sight.season_from;
-        let closing = was_carried.then(|| self.own_sight(sight.run, sight.season, sight.season_from));
+        let closing =
+            was_carried.then(|| self.own_sight(sight.run, sight.season, sight.season_from));
         for sight in closing.iter().chain([sight]) {
             if !self.take_row(sight, is_own, &mut followed, edit)? {
                 return Ok(None);

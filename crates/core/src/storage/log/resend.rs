@@ -66,7 +66,7 @@ impl Keeper {
         let (log, epoch) = (&self.log, self.fleet.epoch());
         let unentered = match (log.stints.first(), log.stints.last()) {
             _ if self.standing.term().is_none() => 0,
-            (_, Some(last)) if last.epoch < epoch => {
+            (Some(first), Some(last)) if first.epoch == last.epoch && last.epoch < epoch => {
                 log.totals[field].saturating_sub(log.entry[field])
             }
             (Some(first), _) if first.epoch < epoch => 0,
