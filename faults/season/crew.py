@@ -232,6 +232,7 @@ class Crew:
                 self.open.remove(errand)
 
         errand.awaited, errand.change["since"] = None, self.site.at
+        errand.change.pop("waited_until", None)
         errand.task = asyncio.create_task(run())
         await self.listen_to(errand)
 
@@ -253,7 +254,9 @@ class Crew:
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)
                 if not errand.via.answers or errand.awaited in await self.state_of(errand.via):
-                    errand.change["since"] = self.site.at
+                    # A theft is signed as its wait begins.
+                    is_theft = errand.change["kind"] == "stolen"
+                    errand.change["waited_until" if is_theft else "since"] = self.site.at
                     break
                 await self.listen_to(errand)
             draw = self.site.draw(f"again {errand.change['change']}")

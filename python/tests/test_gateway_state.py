@@ -119,12 +119,14 @@ def test_a_queue_that_an_old_image_took_outlasts_a_restart(camp: Camp, crew: Sub
     camp.gateway()
     camp.logged("gateway", "drops no topic")
     resend = until(lambda: [it for it in crew.messages if DATE in it.topic and not it.retain])[-1]
+    send(crew, "r", "waiting", field="priority", set=9, **json.loads(resend.payload)["resend"])
     # A station that recovers takes no correction, which holds up the rest.
     send(crew, "fix", "queued", add=-1)
     send(crew, "a", "queued", add=5, **json.loads(resend.payload)["resend"])
     camp.kill("gateway")
     camp.gateway()
     assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 5
+    assert last_word(camp, crew, "r") == "counted"
 
 
 def refuse_after_a_backup(camp: Camp, crew: Subscriber) -> None:

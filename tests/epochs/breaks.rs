@@ -1,7 +1,7 @@
 //! Changes that meet a break of the fence, a night or a rest.
 
 use quiet_mesh_radio::control::Control;
-use quiet_mesh_testing::LONG;
+use quiet_mesh_testing::{LONG, wait_until};
 use serde_json::json;
 
 use crate::field::in_the_field;
@@ -33,6 +33,10 @@ fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
         air.set_stopped(&[0], false).unwrap();
         (1..ROVERS).for_each(|id| fleet.switch_on(id));
         (0..ROVERS).for_each(|id| fleet.await_epoch(id, 0));
+        // Its next start passes no deadline.
+        wait_until(|| fleet.status(7)["last_run"] == run - 1);
+        fleet.restart(7);
+        fleet.await_epoch(7, 0);
         fleet.play_through(run);
         let sum = 1255 - 8 * u64::from(changes.contains(&theft));
         assert_eq!(fleet.result(0, run)["sum"], sum, "{changes:?}");

@@ -81,6 +81,20 @@ fn with_no_fence_an_epoch_that_spreads_late_costs_no_run() {
 }
 
 #[test]
+fn a_station_that_has_missed_a_change_catches_up_as_it_is_given_a_later_one_by_hand() {
+    let mut fleet = crate::field::in_the_field();
+    fleet.stations.remove(&3);
+    let run = fleet.see_through(2, &fleet.change("season fleet"));
+    fleet.make("later", "fleet/epoch-1", 2000, "--via fleet/station-0");
+    fleet.give([3], "later/station-3");
+    fleet.switch_on(3);
+    fleet.await_epoch(3, 1);
+    fleet.run("submit fleet/station-3 --add 7");
+    fleet.play_through(run + 1);
+    assert_eq!(fleet.result(0, run + 1)["sum"], 7);
+}
+
+#[test]
 fn an_operator_key_that_was_replaced_signs_no_epoch_in_the_place_of_a_missed_one() {
     let mut fleet = Fleet::huddled();
     fleet.back_up("loot/fleet");

@@ -102,6 +102,20 @@ fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
 }
 
 #[test]
+fn nor_one_that_has_spread_late() {
+    let fleet = in_the_field();
+    fleet.run("fleet stolen fleet 4 --via fleet/station-1");
+    fleet.run("steer air cut 1");
+    fleet.play(2..=4);
+    fleet.run("steer air heal");
+    fleet.play_through(5);
+    wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 1);
+    fleet.change_while_playing(6, "stolen fleet 3");
+    fleet.play(7..=8);
+    assert_eq!(fleet.result(0, 8)["sum"], 255 - 8 - 16);
+}
+
+#[test]
 fn a_theft_is_no_repeat_of_a_replacement_and_shuts_the_spare_out_too() {
     for id in [3, ROVERS] {
         let fleet = in_the_field();

@@ -27,6 +27,8 @@ pub(crate) struct Batch {
     fleet: String,
     /// The name of this process in its dates.
     pub process: String,
+    /// The latest of those.
+    pub date: Receipt,
     /// None of them came to the gateway earlier than this.
     now: Stamp,
     reading: Option<Reading>,
@@ -127,12 +129,15 @@ impl Batch {
         let may_be_repeat = request.kind == Kind::Input && !request.is_dated(self.reading);
         // This process would have any key that was first sent after a date of its own.
         if since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process) {
-            request.forget_sending_of(self.now);
+            // An unproven clock's date is too early. A reading needs none if no other has come since.
+            let is_in_order = self.reading.is_some_and(|it| it.next_run > self.now.run)
+                && self.is_after_last_reading(&request, requests) != Some(false);
+            request.forget_sending_of(self.now, is_in_order.then_some(&self.date));
         }
         let doubt = keys.doubt().filter(|_| may_be_repeat && since.is_none());
         let first_sent = since.or(doubt).unwrap_or(self.now);
         request.arrive([first_sent, self.now], not_before, self.reading);
-        if since.is_none() && self.is_after_last_reading(&request, requests) {
+        if since.is_none() && self.is_after_last_reading(&request, requests) == Some(true) {
             request.follow_readings();
         }
         request.heed_sender();
@@ -146,14 +151,12 @@ impl Batch {
         Ok(())
     }
 
-    /// Whether it is a reading whose date names the last open one of its field, which no station's date could.
-    fn is_after_last_reading(&self, request: &Request, requests: &Requests) -> bool {
-        let after = &request.envelope.after;
-        !after.is_empty()
-            && request.reading().is_some()
-            && (requests.lock().values().chain(&self.new))
-                .rfind(|it| it.reading() == request.reading())
-                .is_some_and(|it| after.contains(&it.digest()))
+    /// Whether a reading's date names the last open one of its field, which no station's date could. None with none.
+    fn is_after_last_reading(&self, request: &Request, requests: &Requests) -> Option<bool> {
+        let field = request.reading()?;
+        (requests.lock().values().chain(&self.new))
+            .rfind(|it| it.reading() == Some(field))
+            .map(|it| request.envelope.after.contains(&it.digest()))
     }
 
     fn push(&mut self, request: Request) {

@@ -271,8 +271,11 @@ impl Request {
     }
 
     /// No other gateway can have sent it. If it is dated `now`, the clock may then [date it](Self::date_by_clock) better.
-    pub fn forget_sending_of(&mut self, now: Stamp) {
-        if self.amount() > 0 && self.first.since == Some(now) {
+    /// A reading must also have the `latest` date.
+    pub fn forget_sending_of(&mut self, now: Stamp, latest: Option<&Receipt>) {
+        let is_latest = latest.is_some() && self.first.date.as_deref() == latest;
+        let needs_no_date = self.amount() > 0 || self.reading().is_some() && is_latest;
+        if needs_no_date && self.first.since == Some(now) {
             self.first = First::default();
         }
     }

@@ -1,7 +1,7 @@
 """Each change of the fleet does what its command said, when it said, and nothing else."""
 
 import math
-from itertools import pairwise
+from itertools import count, islice, pairwise
 
 from ...log import Line
 from ...record import quorum_of
@@ -23,7 +23,14 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
         is_due = any(last < it <= run for it in starts)
         verdict.require(began == is_due, "season", None, run, "began" if began else "did not begin")
     for change in record.changes:
-        judge_start(record, change, verdict)
+        # A command that waited has signed at some time since it was last seen to wait.
+        since = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
+        judge_start(record, change, since, verdict)
+        if since := change.get("waited_until"):
+            # What befell a theft during its wait excuses nothing beyond the third run after that.
+            runs = (it for it in count(math.ceil(since)) if not record.rests_in(it))
+            due = max(change["first_run"], *islice(runs, 3))
+            judge_start(record, change | {"first_run": due}, since, verdict)
         if change["kind"] in SHUTS_OUT:
             judge_shutting_out(record, change, verdict)
     for it in record.of_type["unchanged"]:
@@ -42,11 +49,9 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
     judge_last_state(record, verdict)
 
 
-def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
+def judge_start(record: Record, change: Line, since: float, verdict: Verdict) -> None:
     """It is late only if the station that was given it could not pass it on, or a run that had to failed."""
     first_run, via = change["first_run"], id_of(change["via"])
-    # A command that waited has signed at some time since it was last seen to wait.
-    since: float = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
     late = [it for it in record.epochs if first_run <= it < change["began"]]
     # A relay that fails in mid-run may have been the one to pass it on.
     faults = (it for it in record.faults if it.get("machine") in record.relays)

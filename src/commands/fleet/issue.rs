@@ -223,11 +223,8 @@ fn go_ahead(
     }
     // Two that start from different stations in one run race for the air, and the theft may lose.
     // One that is merely late may have spread in the last run, and be committed by the next.
-    let is_late =
-        (via.status.last_commit).is_some_and(|it| it.run >= *first_run && it.command.is_none());
     let is_in_time = |it: &Draft| {
-        it.roster.first_run < first_run + Run::from(via.holds_it_alone)
-            || is_late && (via.holds_it_alone || via.is_passed_over)
+        it.roster.first_run < first_run + Run::from(via.holds_it_alone) || via.is_passed_over
     };
     // Rovers that are stolen together go out together, unless that would leave no quorum.
     if !is_forced && pending.is_theft && pending.new_hardware().is_empty() {

@@ -1,12 +1,14 @@
 //! `provision`: a fleet's first epoch, or a later one that `rekey` installs.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::chain::TooFewLeft;
 use quiet_mesh_core::{Catalog, Fleet, Run};
 use quiet_mesh_station::{
-    NewEpoch, OperatorFolder, OperatorFolders, Parent, Roster, RosterChanges, Secret, random_secret,
+    Folder, NewEpoch, OperatorFolder, OperatorFolders, Parent, Roster, RosterChanges, Secret,
+    random_secret,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
@@ -14,6 +16,7 @@ use serde_json::json;
 use super::changes::EpochDifference;
 use super::hiding::{check_hiding, check_is_fenced, is_fenced};
 use super::kept::{self, Kept, keep, keep_spots, site_of};
+use super::rekey::IN_FORCE;
 use super::service::{LostService, less_the_retired};
 use super::via::{Via, have_all_followed};
 use super::warnings::{field_warnings, reach_warning};
@@ -150,6 +153,16 @@ impl Provision {
             };
             keep(&scenario, &unsurveyed(&self.scenario, &scenario), &new)?;
             keep_spots(&scenario, &new)?;
+            let is_in_force = |it: &&Parent| it.roster.epoch == changes.aired && !self.over_the_air;
+            if let Some(parent) = parent
+                .as_ref()
+                .filter(is_in_force)
+                .filter(|it| !it.announcement.is_empty())
+            {
+                let homes = roster.ids().map(|id| Folder::of(out, id).path().to_owned());
+                (homes.filter(|it| it.exists()))
+                    .try_for_each(|it| fs::write(it.join(IN_FORCE), &parent.announcement))?;
+            }
             new.sync()?;
             new.finish()
         })?;

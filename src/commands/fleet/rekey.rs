@@ -14,6 +14,10 @@ use serde_json::json;
 use super::via::last_run_with_fleet;
 use crate::commands::terminal::print;
 
+/// In a station's folder of an epoch by hand: the announcement of the epoch that was in force. A station that has
+/// missed that needs it first, since it takes nothing under the old operator key afterwards.
+pub(super) const IN_FORCE: &str = "announcement-in-force";
+
 #[derive(Debug, clap::Args)]
 pub struct Rekey {
     /// The station's folder
@@ -50,6 +54,14 @@ impl Rekey {
             };
             (next, advice.to_owned())
         } else {
+            if let Ok(bytes) = fs::read(from.join(IN_FORCE)) {
+                drop(catch_up(
+                    &folder,
+                    (&bytes, Recovery::default()),
+                    None,
+                    catalog,
+                ));
+            }
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
             (next, format!("Erase {} now", from.display()))
         };

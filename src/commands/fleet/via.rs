@@ -137,8 +137,7 @@ impl<'a> Via<'a> {
         then.is_none() || next_run_of(&self.folder) != then
     }
 
-    /// The last run that the rover committed and that had members, with the rovers that it left out. A season's
-    /// first run has none, which says nothing of who is on the air.
+    /// The last run that the rover committed and that had members, with the rovers that it left out.
     pub fn last_census(&self) -> Option<(Run, Vec<StationId>)> {
         let last = self.status.last_commit?.run;
         let runs = self

@@ -76,7 +76,7 @@ pub(super) fn await_run(via: &Via, target: &Target) -> Result<()> {
 }
 
 /// Returns once the `other` change is no longer under way at the station. A theft also stops, and returns true,
-/// once a run has committed without the other though that has had time to spread.
+/// once two runs have committed without the other. The first of them may only have spread it.
 pub(super) fn await_turn(
     via: &Via,
     other: &Roster,
@@ -92,11 +92,13 @@ pub(super) fn await_turn(
         !target.dry_run && (target.wait || first_run <= via.next_run()? + via.runs(RUNS_AHEAD)),
         "{under_way}, so nothing has been changed: repeat this once it has begun, or say --wait"
     );
-    let due = first_run.max(via.next_run()?);
+    let (due, mut spread_by) = (first_run.max(via.next_run()?), None);
     let until = due + via.runs(RUNS_AWAITED);
     watch(via, target, &under_way, |status| {
-        let last = status.last_commit.filter(|_| may_pass);
-        is_passed_over = last.is_some_and(|it| it.run > due && it.command.is_none());
+        if let Some(last) = status.last_commit.filter(|it| may_pass && it.run >= due) {
+            is_passed_over =
+                last.run > *spread_by.get_or_insert(last.run) && last.command.is_none();
+        }
         let is_over =
             is_passed_over || (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
         ensure!(

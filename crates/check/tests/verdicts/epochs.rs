@@ -59,11 +59,16 @@ fn an_added_rover_is_counted_and_owed_from_its_epoch_on() {
 #[test]
 fn a_new_season_has_only_the_inputs_that_no_run_had_counted() {
     let opened = || play(epoch(begun(), &ALL, 1), &ALL, &ALL, [0, 0]);
-    assert!(play(opened(), &ALL, &[], [3, 3]).report().passed);
+    assert!(
+        play(epoch(begun(), &ALL, 1), &ALL, &[], [3, 3])
+            .report()
+            .passed
+    );
+    play(opened(), &ALL, &[], [3, 3]).breaks(&[]);
     play(opened(), &ALL, &[], [18, 18]).breaks(&[Rule::Exact]);
     play(opened(), &ALL, &[], [0, 0]).breaks(&[Rule::Counted]);
     play(epoch(begun(), &ALL, 1), &ALL, &ALL, [0, 15]).breaks(&[Rule::Season]);
-    assert!(!play(opened(), &ALL, &ALL, [0, 0]).report().passed);
+    assert!(!opened().report().passed);
 }
 
 #[test]

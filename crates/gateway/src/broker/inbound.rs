@@ -41,7 +41,7 @@ impl Session<'_> {
         let newest = self.results.newest.as_ref();
         let reading = (*self.gateway.reading()).or(newest.and_then(Reading::at_start_of));
         let mut batch = Batch::new(self.fleet_id.clone(), self.now(), reading);
-        batch.process.clone_from(&self.link.broker.process);
+        (batch.process, batch.date) = (self.link.broker.process.clone(), self.date());
         let mut latest_sent = Vec::new();
         for message in &messages {
             if let Some(kind) = self.kind(message) {

@@ -167,7 +167,7 @@ impl Timeline {
         season_of(&self.seasons, run)
     }
 
-    /// The results that say who is missing. A season's first leaves out every rover, whoever is on.
+    /// The results that say who is missing. Up to 0.14.0, a season's first left out every rover.
     pub(crate) fn attendances(&self) -> Vec<&Decided> {
         let mut season = Some(0);
         let mut goes_on = |it: &Decided| std::mem::replace(&mut season, it.season) == it.season;

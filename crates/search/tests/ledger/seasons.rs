@@ -3,6 +3,26 @@
 use crate::*;
 
 #[test]
+fn a_rover_is_counted_in_its_first_run_of_a_season_unless_it_has_missed_its_last_commit() {
+    for (runs_away, has_missed) in [(0, false), (3, false), (0, true), (3, true)] {
+        let mut fleet = Fleet::new();
+        fleet.add(20);
+        while !fleet.0[X].node.status().voted {
+            fleet.0.step(&mut ());
+        }
+        has_missed.then(|| fleet.0.crash(X));
+        assert_eq!(fleet.play(1), 120);
+        has_missed.then(|| fleet.restart(X));
+        let sample = fleet.add(7);
+        fleet.new_season();
+        (0..runs_away).for_each(|_| fleet.miss_a_run());
+        assert_eq!(fleet.play(1), if has_missed { 0 } else { 7 });
+        assert_eq!(fleet.is_counted(&sample), !has_missed);
+        assert_eq!(fleet.play(1), 7);
+    }
+}
+
+#[test]
 fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
     let mut fleet = Fleet::new();
     fleet.new_season();

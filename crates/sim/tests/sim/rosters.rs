@@ -97,7 +97,7 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
     add(&mut sim, 2, 20);
     begin(&mut sim, false, 1);
     let first = play_without(&mut sim, 0..1);
-    assert_eq!([&first["count"], &first["season_sum"]], [0, 0]);
+    assert_eq!([&first["count"], &first["season_sum"]], [18, 20]);
     assert_eq!(first["sites"], json!({}));
     add(&mut sim, 4, 300);
     assert_eq!(play_without(&mut sim, 0..1)["season_sum"], 320);

@@ -32,7 +32,7 @@ pub struct Parent {
     /// The site of a fleet on apertures.
     pub site: Option<Site>,
     /// Empty if it went by hand.
-    announcement: Vec<u8>,
+    pub announcement: Vec<u8>,
     /// The fleet's first run, if that is known.
     pub(super) began: Option<Run>,
     given: Given,

@@ -516,8 +516,11 @@ impl Keeper {
         let is_recovering = self.standing.term().is_none();
         let (input, is_season_over) = (&screened.input, log.season < self.fleet.season());
         let first_sent = given.map(|it| it.run).or(input.dated(run));
+        // An old image is sure only of a run before its gap.
+        let leap = input.leap().filter(|&it| log.early_until < it && it <= run);
         let is_in_order = |last: Given| match given {
             Some(given) => given.follows(last) || input.has_seen(last),
+            None if last.number.is_none() && leap > Some(last.run) => true,
             None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
         };
         let pending = log.pending(field);
