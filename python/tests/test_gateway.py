@@ -341,7 +341,7 @@ def test_the_page_and_the_metrics_show_the_last_census(camp: Camp) -> None:
     assert "state is of station 0" in camp.run(moved, code=2)
 
 
-def test_a_new_season_shows_no_old_tally_and_no_sum_of_0(camp: Camp) -> None:
+def test_a_new_season_shows_no_old_tally(camp: Camp) -> None:
     camp.broker()
     heard, url = camp.subscribe(), camp.gateway()
     camp.run("submit fleet/station-1 --add 37")
@@ -349,9 +349,9 @@ def test_a_new_season_shows_no_old_tally_and_no_sum_of_0(camp: Camp) -> None:
     camp.run("provision mesh --out next --after fleet --first-run 3 --new-season --unfenced")
     for rover in range(4):
         camp.run(f"rekey fleet/station-{rover} --from next")
-    assert camp.play(3)["count"] == 0
-    assert heard.wait("rows", run=3)["rows"] == []
-    assert "census" not in camp.get(f"{url}metrics") and "No census yet" in camp.get(url)
+    assert camp.play(3)["count"] == 4
+    assert [it["counted"]["tally"] for it in heard.wait("rows", run=3)["rows"]] == [0] * 4
+    until(lambda: re.search(r"census_season_sum_samples\S* 0\b", camp.get(f"{url}metrics")))
 
 
 def test_tls_passwords_and_the_secret(camp: Camp) -> None:

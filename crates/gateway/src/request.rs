@@ -469,6 +469,11 @@ impl Request {
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
     pub fn load(&mut self) {
         (self.is_loaded, self.is_restored) = (true, true);
+        // The process that asked for a repeat may have died before its sender heard that.
+        let has_asked = [UNCONFIRMED, UNDATED]
+            .iter()
+            .any(|it| self.news["error"] == *it);
+        self.asked_at = (self.is_over && has_asked).then(Instant::now);
     }
 
     /// Whether it has no trace of a sending.

@@ -10,7 +10,8 @@ from ..record import STORE_LOSSES, Record
 def judge_orders(record: Record, verdict: Verdict) -> None:
     sent = {it["text"]: it for it in record.of_type["request"] if it["kind"] == "order"}
     carriers: dict[str, list[int]] = {it: [] for it in sent}
-    withdrawn = {it["key"]: it["at"] for it in reversed(record.of_type["withdrawn"])}
+    latest_first = sorted(record.of_type["withdrawn"], key=lambda it: -it["at"])
+    withdrawn = {it["key"]: it["at"] for it in latest_first}
     for run, decision in record.decisions.items():
         for it in decision.result["orders"]:
             sender, text, order = it["from"], it["text"], sent.get(it["text"])

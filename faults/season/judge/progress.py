@@ -150,7 +150,9 @@ def awaits_season(record: Record, machine: str, season: int, run: int) -> bool:
     """Whether the rover has missed the last run that may have counted it before `season`, or has a
     correction that none has counted."""
     station = id_of(machine)
-    struck = {it["at"] // 1 for it in record.faults if it.get("machine") == machine and it["at"] % 1}
+    struck = {
+        it["at"] // 1 for it in record.faults if it.get("machine") == machine and it["at"] % 1
+    }
     runs = (it for it in record.epochs if it < season)
     counted = [it for it in runs if station in record.members.get(it, [station] * (it in struck))]
     requests = (it for it in record.of_type["request"] if it["station"] == station)
