@@ -286,3 +286,8 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | Test | What changed, and why it is as strict |
 |---|---|
 | `no_retry_follows_a_run_that_a_standby_…` | Its control was that an acceptor with an old snapshot brings a retry, which was a leak. It now asserts that such a run has none and commits, and its control is a restart of every relay |
+| `a_new_season_starts_from_nothing_…`, `a_new_season_has_only_the_inputs_…`, `test_a_new_season_shows_no_old_tally` | They pinned a season's first run with no members. They now pin its members and sums. `the_first_run_of_a_season_calls_no_rover_missing` still has an empty one |
+| `check` and a season's `progress` | Stricter: a new season excuses only a rover that missed its last commit, or may hold a correction. A cut on a fence excuses no missed change. `check` elects afresh in a season's first run, as it did in the second. The sound record was played again, since the old one breaks these rules |
+| A season's `in-force` | The restoring edit blamed a theft whose station had been paused since it was signed. So a theft that waited is now judged twice: as before, and from the end of its wait, with no excuse from before that |
+| A season's `orders` | Restored. It also takes the earliest withdrawal, where it took the first line |
+| A season's crew | It repeats a command that had waited and is then refused as silent, since that may have signed. A move with nothing left to do no longer sets it back to that move's scenario |
