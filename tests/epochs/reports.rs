@@ -34,7 +34,7 @@ impl Camp {
             assert_eq!(heard.camp, key.public());
             for window in heard.windows {
                 let answers = window.reports.iter().map(|sealed| {
-                    let report = key.open(window.run, sealed).unwrap();
+                    let report = key.open(sealed).unwrap();
                     let taken = self
                         .assemblers
                         .entry(report.station)
@@ -46,7 +46,7 @@ impl Camp {
                     self.conditions.insert(report.station, report.condition);
                     taken.answer
                 });
-                let answers = Acknowledgement::new(&key, window.run, answers);
+                let answers = Acknowledgement::new(&key, (window.run, 0), answers);
                 fleet.client(0).acknowledge(&answers).unwrap();
                 self.next_window = window.run + 1;
             }

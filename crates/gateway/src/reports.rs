@@ -42,16 +42,11 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
             // It may have been moved away or put back since the last.
             let history = History::create(&gateway.history)?;
             history.claim(&status.fleet)?;
-            let reports = Vec::from_iter(
-                window
-                    .reports
-                    .iter()
-                    .filter_map(|it| key.open(window.run, it)),
-            );
+            let reports = Vec::from_iter(window.reports.iter().filter_map(|it| key.open(it)));
             let (answers, gaps) = history.add_window(status.station, window.run, &reports)?;
-            gateway
-                .station
-                .acknowledge(&Acknowledgement::new(key, window.run, answers))?;
+            let nonce = uuid::Uuid::new_v4().as_u128() as u32;
+            let acknowledgement = Acknowledgement::new(key, (window.run, nonce), answers);
+            gateway.station.acknowledge(&acknowledgement)?;
             if !gaps.is_empty() {
                 gateway.note_loss(Loss::Records)?;
             }

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use super::sealed::{CampKey, Report};
+use super::sealed::{CampKey, Report, Secret};
 use crate::fleet::hash;
 use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN, ROVERS_A_PAGE};
 use crate::{Fleet, Run, StationId};
@@ -26,8 +26,8 @@ pub(super) enum Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Answer {
     station: StationId,
-    /// From 1 to 3. A rover that was not heard has 0.
-    digit: u8,
+    verdict: Verdict,
+    secret: Secret,
 }
 
 /// One gateway's answers to the reports of one window. Hand it to the station only once all that they say is saved.
@@ -36,7 +36,9 @@ pub struct Answer {
 pub struct Acknowledgement {
     /// That window's.
     pub run: Run,
-    /// A digit for each id.
+    /// With a report's secret, it gives the pad of that answer.
+    nonce: u32,
+    /// A digit for each id, from 1 to 3. A rover that was not heard has 0.
     answers: String,
     /// So that no other client of the station can have a rover believe its records delivered.
     signature: Vec<u8>,
@@ -46,25 +48,40 @@ impl Answer {
     pub(super) fn new(report: &Report, verdict: Verdict) -> Answer {
         Answer {
             station: report.station,
-            digit: 1 + (verdict as u8 + report.pad) % 3,
+            verdict,
+            secret: report.secret,
         }
     }
 }
 
 impl Acknowledgement {
     /// Of two copies of one rover neither is answered, since each would misread the other's answer.
-    pub fn new(key: &CampKey, run: Run, answers: impl IntoIterator<Item = Answer>) -> Self {
+    /// The `nonce` must be drawn afresh.
+    pub fn new(
+        key: &CampKey,
+        (run, nonce): (Run, u32),
+        answers: impl IntoIterator<Item = Answer>,
+    ) -> Self {
         let mut digits: Vec<Option<u8>> = Vec::new();
-        for Answer { station, digit } in answers {
+        for it in answers {
+            let (station, digit) = (
+                it.station,
+                1 + (it.verdict as u8 + it.secret.pad(nonce)) % 3,
+            );
             digits.resize(digits.len().max(usize::from(station) + 1), None);
             let own = &mut digits[usize::from(station)];
             *own = Some(own.map_or(digit, |_| 0));
         }
         let answers = digits.iter().map(|it| char::from(b'0' + it.unwrap_or(0)));
         let answers = answers.collect();
-        let signature = key.signing.sign(&hash(&(run, &answers))).to_bytes().into();
+        let signature = key
+            .signing
+            .sign(&hash(&(run, nonce, &answers)))
+            .to_bytes()
+            .into();
         Acknowledgement {
             run,
+            nonce,
             answers,
             signature,
         }
@@ -74,7 +91,7 @@ impl Acknowledgement {
     pub fn is_from(&self, camp: &[u8; 32]) -> bool {
         let check = || {
             let signature = Signature::from_slice(&self.signature)?;
-            let signed = hash(&(self.run, &self.answers));
+            let signed = hash(&(self.run, self.nonce, &self.answers));
             VerifyingKey::from_bytes(camp)?.verify_strict(&signed, &signature)
         };
         check().is_ok()
@@ -87,35 +104,33 @@ impl Acknowledgement {
             Vec::from_iter(page(fleet, self.run).map(|id| digit(id).map_or(0, |it| it & 3)));
         let byte = |digits: &[u8]| digits.iter().rfold(0, |byte, it| byte << 2 | it);
         let mut bytes = Vec::from(tag.to_le_bytes());
-        bytes.extend(
-            [fleet.epoch(), self.run as u32]
-                .map(u32::to_le_bytes)
-                .as_flattened(),
-        );
+        bytes.extend(window(fleet, self.run));
+        bytes.extend(self.nonce.to_le_bytes());
         bytes.extend(digits.chunks(ANSWERS_A_BYTE).map(byte));
         bytes
     }
 }
 
-/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `pad`.
+/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `secret`.
 pub(super) fn unpack(
     bytes: &[u8],
     (fleet, station): (&Fleet, StationId),
-    (run, pad): (Run, u8),
+    (run, secret): (Run, Secret),
 ) -> Option<(u16, Verdict)> {
     let (head, answers) = bytes.split_at_checked(ANSWERS_HEAD_LEN)?;
     let (tag, head) = head.split_first_chunk()?;
-    // Another epoch may have other rovers, and so other places.
-    (head
-        == [fleet.epoch(), run as u32]
-            .map(u32::to_le_bytes)
-            .as_flattened())
-    .then_some(())?;
+    let nonce = head.strip_prefix(&window(fleet, run))?;
+    let pad = secret.pad(u32::from_le_bytes(nonce.try_into().ok()?));
     let place = page(fleet, run).position(|it| it == station)?;
     let digit = answers.get(place / ANSWERS_A_BYTE)? >> (2 * (place % ANSWERS_A_BYTE)) & 3;
     let verdict = (digit.checked_sub(1)? + 3 - pad) % 3;
     let verdicts = [Verdict::Saved, Verdict::Lacking, Verdict::Behind];
     Some((u16::from_le_bytes(*tag), verdicts[usize::from(verdict)]))
+}
+
+/// Names that of `run`. Another epoch may have other rovers, and so other places.
+fn window(fleet: &Fleet, run: Run) -> [u8; 4] {
+    (fleet.epoch() << 16 | u32::from(run as u16)).to_le_bytes()
 }
 
 /// The windows from one answer to a rover's next.

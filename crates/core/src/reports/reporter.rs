@@ -34,7 +34,7 @@ const LATE_WINDOWS: usize = 64;
 
 /// The first byte of a row.
 const REPORT: u8 = 1;
-const ANSWERS: u8 = 2;
+const ANSWERS: u8 = 3;
 
 /// A record as its rover saves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +54,8 @@ pub struct Progress {
     last_sent: Option<Sent>,
 }
 
-/// A report's run, the pad of its answer, and its batch.
-type Sent = (Run, u8, Batch);
+/// A report's run, what hides its answer, and its batch.
+type Sent = (Run, Secret, Batch);
 
 /// What has become of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,7 +193,11 @@ impl Reporter {
             is_begun: false,
             encoder: None,
             step: 1,
-            sent: at.last_sent.into_iter().collect(),
+            sent: at
+                .last_sent
+                .into_iter()
+                .filter(|it| it.1.is_whole())
+                .collect(),
             gateways: BTreeMap::new(),
             acknowledgement: None,
             peer_for: 0,
@@ -293,7 +297,7 @@ impl Reporter {
             is_oldest: self.batch.start == 0,
             batch,
             symbol,
-            pad: 0,
+            secret: Secret::default(),
         };
         let seed = blake3::derive_key("quiet-mesh report", &self.seed);
         self.seed = blake3::derive_key("quiet-mesh next report", &self.seed);
@@ -359,7 +363,7 @@ impl Reporter {
         let (offer, patience) = (&heard.offer, PATIENCE * answers::pages(fleet));
         self.sent.retain(|it| it.0 < heard.run);
         if heard.was_carried && heard.epoch == fleet.epoch() {
-            (self.sent).push_back((heard.run, offer.secret.pad(heard.run), offer.batch));
+            (self.sent).push_back((heard.run, offer.secret, offer.batch));
             (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
         }
         (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
@@ -375,10 +379,11 @@ impl Reporter {
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
         self.is_begun |= own == [offer.batch.after, offer.batch.upto] && offer.batch.len > 0;
         let mut is_behind = false;
-        for (row, &(run, pad, batch)) in
+        for (row, &(run, secret, batch)) in
             (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
         {
-            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, pad)) {
+            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, secret))
+            {
                 let gateway = self.gateways.entry(tag).or_default();
                 (gateway.1, self.last_heard) = (0, self.last_heard.max(Some(run)));
                 if own == [batch.after, batch.upto] {
@@ -439,10 +444,11 @@ fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_i
             let rows = offers[..4].iter().map(|it| it.row.clone());
             let heard = Heard::new((0, run), offer.clone(), rows);
             rover.hear(&fleet, &heard);
-            let reports = heard.reports.iter().flat_map(|it| key.open(run, it));
+            let reports = heard.reports.iter().flat_map(|it| key.open(it));
             let answers = reports
                 .map(|it| Assembler::take(assemblers.entry(it.station).or_default(), &it).answer);
-            (rover.is_camp).then(|| rover.acknowledge(Acknowledgement::new(&key, run, answers)));
+            (rover.is_camp)
+                .then(|| rover.acknowledge(Acknowledgement::new(&key, (run, 0), answers)));
         }
         let delivered = Vec::from_iter(rovers.iter().map(|it| it.delivered));
         assert!(
@@ -450,4 +456,23 @@ fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_i
             "{run}: {delivered:?}"
         );
     }
+}
+
+#[test]
+fn two_gateways_answers_do_not_show_whether_they_agree() {
+    use super::{Assembler, CampKey};
+    let key = CampKey::from_bytes(&[1; 32]).unwrap();
+    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
+    class.reports = 16;
+    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+    let mut idle = Reporter::new(0, [0; 32], vec![], Progress::default());
+    let mut are_alike = |nonces: [u32; 2]| {
+        let offer = idle.offer(&fleet, &key.public(), Condition::default());
+        let report = key.open(&offer.unwrap().sealed).unwrap();
+        let answer = Assembler::default().take(&report).answer;
+        let rows = nonces.map(|it| Acknowledgement::new(&key, (0, it), [answer]).pack(&fleet, 0));
+        rows[0].last() == rows[1].last()
+    };
+    assert!((0..9).all(|_| are_alike([1, 1])), "the control");
+    assert!((35..65).contains(&(0..150).filter(|_| are_alike([1, 2])).count()));
 }

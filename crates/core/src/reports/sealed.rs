@@ -12,10 +12,10 @@ use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use raptorq::ObjectTransmissionInformation;
 
 use super::{Alarms, Condition, Position, Record};
+use crate::StationId;
 use crate::fleet::hash;
 use crate::fleet::lengths::reports::HEAD_LEN;
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::{Run, StationId};
 
 const INFO: &[u8] = b"quiet-mesh report 1";
 const PAD: &[u8] = b"answer";
@@ -50,7 +50,7 @@ pub struct Report {
     /// One symbol of the batch, after its number.
     pub(super) symbol: (u16, Vec<u8>),
     /// What hides its answer.
-    pub(super) pad: u8,
+    pub(super) secret: Secret,
 }
 
 /// The records between two points. There may be none.
@@ -62,13 +62,18 @@ pub(super) struct Batch {
 }
 
 /// What a report's two ends share. It hides the answer from all others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Secret([u8; 16]);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Secret(u128);
 
 impl Secret {
-    /// From 0 to 2. A report may be sent in several runs.
-    pub fn pad(self, run: Run) -> u8 {
-        (u64::from_le_bytes(hash(&(self.0, run)).as_chunks().0[0]) % 3) as u8
+    /// From 0 to 2. Under one pad, two gateways' answers would show where they differ, and so who has records.
+    pub fn pad(self, nonce: u32) -> u8 {
+        (u64::from_le_bytes(hash(&(self.0, nonce)).as_chunks().0[0]) % 3) as u8
+    }
+
+    /// An earlier build has saved a pad in its place.
+    pub fn is_whole(self) -> bool {
+        self.0 >= 3
     }
 }
 
@@ -101,15 +106,15 @@ impl CampKey {
         self.signing.verifying_key().to_bytes()
     }
 
-    /// The report that was `sealed` to it, and heard in `run`.
-    pub fn open(&self, run: Run, sealed: &[u8]) -> Option<Report> {
+    /// The report that was `sealed` to it.
+    pub fn open(&self, sealed: &[u8]) -> Option<Report> {
         let (fresh, text) = sealed.split_at_checked(32)?;
         let fresh = Deserializable::from_bytes(fresh).ok()?;
         let setup = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519>;
         let mut context = setup(&OpModeR::Base, &self.opening, &fresh, INFO).ok()?;
-        let (text, mut secret) = (context.open(text, &[]).ok()?, Secret::default());
-        context.export(PAD, &mut secret.0).ok()?;
-        Report::parse(&text, secret.pad(run))
+        let (text, mut secret) = (context.open(text, &[]).ok()?, [0; 16]);
+        context.export(PAD, &mut secret).ok()?;
+        Report::parse(&text, Secret(u128::from_le_bytes(secret)))
     }
 }
 
@@ -127,8 +132,9 @@ impl Report {
         let setup = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>;
         let (fresh, mut context) = setup(&OpModeS::Base, &camp, INFO, random).ok()?;
         let text = context.seal(&[&head, &self.symbol.1[..]].concat(), &[]);
-        let mut secret = Secret::default();
-        context.export(PAD, &mut secret.0).ok()?;
+        let mut secret = [0; 16];
+        context.export(PAD, &mut secret).ok()?;
+        let secret = Secret(u128::from_le_bytes(secret));
         Some(([&fresh.to_bytes()[..], &text.ok()?].concat(), secret))
     }
 
@@ -157,7 +163,7 @@ impl Report {
         ]
     }
 
-    fn parse(text: &[u8], pad: u8) -> Option<Report> {
+    fn parse(text: &[u8], secret: Secret) -> Option<Report> {
         let (head, symbol) = text.split_at_checked(HEAD_LEN)?;
         let mut bits = BitReader::new(head);
         let fields = WIDTHS.map(|width| bits.take(width).expect("the head holds them"));
@@ -186,7 +192,7 @@ impl Report {
             },
             is_oldest: is_oldest == 1,
             symbol: (number as u16, symbol.to_vec()),
-            pad,
+            secret,
         })
     }
 }

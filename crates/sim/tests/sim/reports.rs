@@ -134,7 +134,7 @@ impl Crew {
 impl Gateway {
     fn take(&mut self, key: &CampKey, run: Run, reports: &[Vec<u8>]) -> Acknowledgement {
         let answers = reports.iter().map(|sealed| {
-            let report = key.open(run, sealed).unwrap();
+            let report = key.open(sealed).unwrap();
             let taken = self
                 .assemblers
                 .entry(report.station)
@@ -150,7 +150,7 @@ impl Gateway {
             self.gaps += usize::from(taken.has_gap);
             taken.answer
         });
-        Acknowledgement::new(key, run, answers)
+        Acknowledgement::new(key, (run, run as u32), answers)
     }
 }
 

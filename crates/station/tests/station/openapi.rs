@@ -184,7 +184,7 @@ fn so_do_those_of_reports() {
     let answers = |key: &[u8]| {
         json!(Acknowledgement::new(
             &CampKey::from_bytes(key).unwrap(),
-            0,
+            (0, 0),
             []
         ))
         .to_string()
