@@ -10,7 +10,7 @@ import socket
 import socketserver
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -50,6 +50,7 @@ def proxy(
     oldest_dropped: list[int] | None = None,
     hangs_up_at_denials: bool = False,
     hides_ends: bool = False,
+    delay: Callable[[bytes], object] = bool,
 ) -> Iterator[str]:
     """Stands before the broker, and gives the option that leads there."""
     numbers, is_over = itertools.count(), threading.Event()
@@ -63,7 +64,7 @@ def proxy(
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
-            sent = packets(self.request)
+            sent = ((delay(it), it)[1] for it in packets(self.request))
             if b"MQTT\x05" in (connect := next(sent, b"")) and refuses_5:
                 self.request.sendall(b"\x20\x02\x00\x01")
                 return

@@ -5,13 +5,15 @@ import csv
 import json
 import random
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import HOST, OWN, PORT, Camp, until
+from conftest import HOST, OWN, PORT, Camp, Subscriber, known_issue, until
 from quiet_mesh import Refused, Station
+from test_broker import proxy
 
 ROVER = "fleet/station-0"
 KEYED = f"--mqtt {HOST}:{PORT} --camp-key fleet/camp-key"
@@ -85,6 +87,53 @@ def test_records_come_whole_in_order_and_once_through_any_loss_at_base_camp(fenc
     camp.run("backup fleet/station-1 backup")
     lines = csv.DictReader(camp.run("export backup --by record --rover 3").splitlines())
     assert [(it["key"][1:], base64.b64decode(it["data"])) for it in lines] == sent[3]
+
+
+def publish(camp: Camp, crew: Subscriber, key: str) -> list[str]:
+    """The keys of rover 2's records at the broker, once it has this one."""
+    Station("fleet/station-2").record(b"", key=key, wait=False)
+    until(lambda: camp.play(station=4) and f'"{key}"' in "".join(crew.texts("rover/2/record")))
+    return [json.loads(it)["key"] for it in crew.texts("rover/2/record")]
+
+
+def test_a_gateway_that_stalls_in_its_turn_repeats_no_record(fenced: Camp) -> None:
+    camp, crew = fenced, fenced.subscribe()
+    has_stalled, goes_on = threading.Event(), threading.Event()
+
+    def delay(packet: bytes) -> None:
+        if b'"key":"late"' in packet:
+            has_stalled.set()
+            goes_on.wait(300)
+
+    with proxy(delay=delay) as mqtt:
+        camp.gateway(f"{mqtt} --camp-key fleet/camp-key")
+        Station("fleet/station-2").record(b"", key="late", wait=False)
+        until(lambda: camp.play(station=4) and has_stalled.is_set())
+        camp.start("second", f"gateway fleet/station-1 --listen {HOST}:0 {KEYED}")
+        publish(camp, crew, "late")
+        camp.kill("second")
+        goes_on.set()
+        assert publish(camp, crew, "next") == ["late", "next"]
+
+
+def test_a_broker_that_ties_ids_to_logins_gets_each_record_once(fenced: Camp) -> None:
+    fenced.kill("broker")
+    fenced.broker("allow_anonymous true\nuse_username_as_clientid true")
+    crew = fenced.subscribe()
+    fenced.gateway(f"{KEYED} --mqtt-user gateway")
+    assert [publish(fenced, crew, it) for it in "ab"] == [["a"], ["a", "b"]]
+
+
+@known_issue
+def test_known_issue_gateways_on_brokers_whose_bridge_is_down_publish_once(fenced: Camp) -> None:
+    Path("office.conf").write_text(f"user root\nallow_anonymous true\nlistener {PORT + 1} {HOST}\n")
+    fenced.start("office", "-c office.conf", "mosquitto")
+    fenced.logged("office", " running")
+    here, there = fenced.subscribe(), fenced.subscribe(port=PORT + 1)
+    fenced.gateway(KEYED)
+    options = KEYED.replace(f":{PORT}", f":{PORT + 1}")
+    fenced.start("second", f"gateway fleet/station-1 --listen {HOST}:0 {options}")
+    assert publish(fenced, here, "a") + publish(fenced, there, "a") == ["a"]
 
 
 def test_no_record_is_acknowledged_that_base_camp_has_not_saved(fenced: Camp) -> None:

@@ -78,15 +78,15 @@ fn family(topic: &str) -> &str {
 }
 
 impl<'a> Link<'a> {
-    /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
-    pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
-        let (wire, terms) = Wire::open(broker, id, (online, "false"))?;
+    /// Connects as `id`. When the connection ends, the broker publishes `false` as any `online`.
+    pub fn open(broker: &'a Broker, id: &str, online: Option<&str>) -> Result<Self> {
+        let (wire, terms) = Wire::open(broker, id, online.map(|it| (it, "false")))?;
         Ok(Link {
             broker,
             wire,
             has_session: terms.has_session,
             max_packet_bytes: terms.max_packet_bytes.map_or(usize::MAX, |it| it as usize),
-            online: online.to_owned(),
+            online: online.unwrap_or_default().to_owned(),
             online_at: None,
             inbox: Vec::new(),
             streak: (0, 0),
@@ -169,15 +169,21 @@ impl<'a> Link<'a> {
         payload: impl Into<Vec<u8>>,
     ) -> Result<()> {
         let sent = (topic.to_owned(), payload.into());
-        if sent.1.len() > self.room(topic) {
-            self.too_large.insert(family(topic).into());
-            return Ok(());
+        match self.await_echo(&sent) {
+            true => self.send(sent, retain),
+            false => Ok(()),
         }
-        match self.dropped.get_mut(family(topic)) {
+    }
+
+    /// Has [`Self::confirm`] wait for a message that any connection sends. Returns whether it has room.
+    pub fn await_echo(&mut self, sent: &Sent) -> bool {
+        let (family, has_room) = (family(&sent.0), sent.1.len() <= self.room(&sent.0));
+        match self.dropped.get_mut(family) {
+            _ if !has_room => _ = self.too_large.insert(family.into()),
             Some(last) => *last = sent.clone(),
             None => self.unechoed.push_back(sent.clone()),
         }
-        self.send(sent, retain)
+        has_room
     }
 
     /// Has the broker retain a message that is not too long for it, and looks for no echo.

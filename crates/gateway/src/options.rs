@@ -162,6 +162,7 @@ impl Options {
             owed_dates: Default::default(),
             backlog: 0.into(),
             owes_answer: false.into(),
+            takes_one_connection: false.into(),
             too_large: usize::MAX.into(),
             prefix: prefix.to_owned(),
             login: self

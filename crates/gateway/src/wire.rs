@@ -61,6 +61,8 @@ pub(crate) struct Broker {
     pub too_large: AtomicUsize,
     /// Whether it has yet to answer the last subscription that the gateway can do without.
     pub owes_answer: AtomicBool,
+    /// Whether a second connection has ended the first, as where a login is the client's id.
+    pub takes_one_connection: AtomicBool,
 }
 
 impl Broker {
@@ -93,7 +95,7 @@ pub(crate) fn lock(name: &str) -> Result<UnixDatagram> {
 }
 
 /// A last will's topic and payload.
-type Will<'a> = (&'a str, &'a str);
+type Will<'a> = Option<(&'a str, &'a str)>;
 
 pub(crate) struct Message {
     pub topic: String,
@@ -171,7 +173,7 @@ impl Wire {
         }
     }
 
-    fn dial_5(broker: &Broker, id: &str, (topic, words): Will) -> Self {
+    fn dial_5(broker: &Broker, id: &str, will: Will) -> Self {
         let mut options = v5::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
@@ -183,8 +185,10 @@ impl Wire {
             .set_keep_alive(PATIENCE / 2)
             .set_receive_maximum(Some(MAX_UNACKNOWLEDGED))
             .set_max_packet_size(Some(MAX_PACKET_BYTES));
-        let qos = bytes5::QoS::AtLeastOnce;
-        options.set_last_will(packet5::LastWill::new(topic, words, qos, true, None));
+        if let Some((topic, words)) = will {
+            let qos = bytes5::QoS::AtLeastOnce;
+            options.set_last_will(packet5::LastWill::new(topic, words, qos, true, None));
+        }
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
         }
@@ -199,7 +203,7 @@ impl Wire {
         })
     }
 
-    fn dial_3(broker: &Broker, id: &str, (topic, words): Will) -> Self {
+    fn dial_3(broker: &Broker, id: &str, will: Will) -> Self {
         let mut options = rumqttc::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
@@ -207,7 +211,9 @@ impl Wire {
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_max_packet_size(MAX_OLD_PACKET_BYTES, MAX_OLD_PACKET_BYTES);
-        options.set_last_will(rumqttc::LastWill::new(topic, words, QoS::AtLeastOnce, true));
+        if let Some((topic, words)) = will {
+            options.set_last_will(rumqttc::LastWill::new(topic, words, QoS::AtLeastOnce, true));
+        }
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
         }

@@ -37,6 +37,8 @@ const IDLE: Duration = Duration::from_millis(100);
 struct Session<'a> {
     gateway: &'a Gateway,
     link: Link<'a>,
+    /// The connection that [`records`] are published on.
+    publisher: Option<Link<'a>>,
     dating: Dating,
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
@@ -74,6 +76,12 @@ struct Results {
     newest: Option<RunReport>,
 }
 
+/// Every broker takes an id of 23 letters and digits.
+fn client_id(fleet: &str, topic: &str) -> String {
+    let hash = blake3::hash(format!("{fleet} {topic}").as_bytes()).to_hex();
+    format!("quietmesh{hash:.14}")
+}
+
 /// Serves one connection, until it fails.
 pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let Some((fleet, station)) = gateway.rover()? else {
@@ -84,9 +92,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         return Ok(());
     }
     let own = format!("{}/station/{station}", broker.prefix);
-    // Every broker takes an id of 23 letters and digits.
-    let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
-    let id = format!("quietmesh{hash:.14}");
+    let id = client_id(&fleet, &own);
     let [mark, heard_mark, old_heard_mark, records] = ["result", "heard-date", "heard", "records"]
         .map(|it| format!("{it}/{}:{}/{}", broker.host, broker.port, broker.prefix));
     if broker.locks.get().is_none() {
@@ -109,8 +115,9 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let mut session = Session {
         gateway,
         // It may come back with another limit on length.
-        link: (Link::open(broker, &id, &format!("{own}/online")))
+        link: (Link::open(broker, &id, Some(&format!("{own}/online"))))
             .inspect_err(|_| broker.too_large.store(usize::MAX, Relaxed))?,
+        publisher: None,
         dating: Dating::new(heard.clone().unwrap_or(Receipt::unanswered(0)), heard_mark),
         fleet: &broker.prefix,
         own,

@@ -5,8 +5,12 @@
 //!
 //! Two gateways get a record at the same moment, so a batch needs a turn. The first claim of a turn that the
 //! broker passes on wins it. A gateway claims the next only if it had the last, or if its records have waited.
+//!
+//! One that stalls in its turn must publish nothing afterwards. So all publish under one client id, and a gateway
+//! connects with that before it claims: the broker then closes the other's connection.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,8 +20,9 @@ use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::Session;
+use super::{Session, client_id};
 use crate::history::{History, Mark, Record};
+use crate::link::Link;
 use crate::store::Store;
 use crate::wire::Message;
 
@@ -143,6 +148,7 @@ impl Session<'_> {
         if has_waited.is_none() && self.records.waiting_since.is_some() {
             return Ok(false);
         }
+        self.open_publisher()?;
         let turn = Turn {
             turn: self.records.turn.map_or(0, |it| it.turn.saturating_add(1)),
             station: own,
@@ -171,11 +177,27 @@ impl Session<'_> {
             );
             (record["key"], record["data"]) = (json!(key), json!(BASE64_STANDARD.encode(data)));
             drop(view);
-            self.link
-                .publish(&self.record_topic(station), true, record.to_string())?;
+            let sent = (self.record_topic(station), record.to_string().into_bytes());
+            if self.link.await_echo(&sent) {
+                (self.publisher.as_mut().unwrap_or(&mut self.link)).send_if_room(sent)?;
+            }
         }
+        self.publisher.as_mut().map_or(Ok(()), Link::confirm)?;
         self.link.confirm()?;
         self.take_messages().map(|()| true)
+    }
+
+    /// Where the broker allows no second connection, records go on the first.
+    fn open_publisher(&mut self) -> Result<()> {
+        let (broker, topic) = (self.link.broker, self.turn_topic());
+        (self.publisher).take_if(|it| it.listen(Duration::ZERO, |_| false).is_err());
+        if self.publisher.is_none() && !broker.takes_one_connection.load(Relaxed) {
+            self.publisher = Link::open(broker, &client_id(&self.fleet_id, &topic), None).ok();
+            let has_ended_first =
+                |_: &_| (broker.takes_one_connection).store(self.publisher.is_some(), Relaxed);
+            (self.link.subscribe(&[topic], QoS::AtMostOnce)).inspect_err(has_ended_first)?;
+        }
+        Ok(())
     }
 
     /// A rover whose record the broker does not take has an alarm, and its later ones wait.
