@@ -112,8 +112,11 @@ impl Account {
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
         let mut outbox = Outbox::load(store, &mut lineage)?;
         (returns.iter()).for_each(|it| outbox.go_back(it.next_run(), 0, &mut lineage));
+        // This may be an image from a clock that was ahead, whose original has committed the runs that it aborted.
+        let last = lineage.saved_at.and_then(Time::run);
+        let unproven = Some(lineage.proven_next_run()).filter(|&it| Some(it) <= last);
         let mut saver = Saver::new(keeper, head, lineage);
-        saver.take_back_from(taken_back.min());
+        saver.take_back_from(taken_back.chain(unproven).min());
         let mut account = Account {
             caveat: is_behind.then_some(Caveat::Behind(0)),
             entered_behind: 0..0,
@@ -195,7 +198,6 @@ impl Account {
         self.new_home = Some(home);
         if self.saver.lineage.home.is_some_and(|it| it != home) {
             self.leave_quorums();
-            self.saver.doubt_unproven_aborts();
         }
     }
 
@@ -485,6 +487,7 @@ impl Account {
         Sight {
             run,
             row,
+            after: proposal.after(),
             claim: proposal.claim(self.id),
             season: self.snapshot.season(),
             season_from: self.snapshot.season_from(),

@@ -65,6 +65,13 @@ impl Proposal {
         self.snapshot.states.insert(ARREARS.into(), bytes);
     }
 
+    /// No run that it builds on had members after this one.
+    pub fn after(&self) -> Option<Run> {
+        let arrears = self.snapshot.states.get(ARREARS);
+        let arrears = arrears.and_then(|it| postcard::from_bytes::<(Vec<Field>, Arrears)>(it).ok());
+        (arrears.and_then(|it| it.1.own)).map_or(self.follows, |it| it.after)
+    }
+
     /// The snapshot that the proposal leaves, and its decision. If the algorithm fails there is none: the
     /// rows stand, but no state changes and no order is carried.
     pub fn settle(&self, fleet: &Fleet) -> (Snapshot, Option<Decision>) {

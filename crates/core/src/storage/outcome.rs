@@ -27,6 +27,9 @@ pub struct Outcome {
     pub recovering: bool,
     /// Whether the run showed that another station runs, or has run, under this station's id.
     pub clone_heard: bool,
+    /// A committed run that counted the rover, and that this one does not build on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undone: Option<Run>,
     /// Set on the run that ended the station's recovery.
     pub recovery: Option<Box<Recovery>>,
     /// How many inputs the run has [dropped](crate::Dropped).

@@ -220,23 +220,11 @@ impl Saver {
 
     /// Takes the run of the keys at a start. New keys may be those of a run that has yet to start.
     pub fn note_keys(&mut self, run: Run, may_be_new: bool) {
-        if !may_be_new && self.lineage.proven_next_run() <= run {
-            self.doubt_unproven_aborts();
-        }
         self.lineage.note_keys(run, may_be_new);
         // New hardware does not know when the earlier stopped.
         if !self.keeper.is_newcomer() {
             self.down_from = self.lineage.proven_next_run();
         }
-    }
-
-    /// This log is not the station's latest. If its clock was ahead, another may have committed the runs that it aborted.
-    pub fn doubt_unproven_aborts(&mut self) {
-        let (first, last) = (
-            self.lineage.proven_next_run(),
-            self.lineage.saved_at.and_then(Time::run),
-        );
-        self.take_back_from(Some(first).filter(|&it| Some(it) <= last));
     }
 
     /// Has the next write erase the store's aborts from this run on.

@@ -181,6 +181,16 @@ fn an_order_that_only_its_client_has_dated_stays_after_an_earlier_one_through_a_
 
 #[test]
 fn a_delivered_order_to_all_reaches_a_straggler_though_every_store_that_had_it_is_put_back() {
+    deliver_and_put_back_the_stores(Kept);
+}
+
+#[test]
+#[should_panic(expected = "rover 0 lacks it")]
+fn known_issue_a_delivered_order_to_all_outlives_its_sender_s_log_too() {
+    deliver_and_put_back_the_stores(Lost);
+}
+
+fn deliver_and_put_back_the_stores(senders_log: OwnEntry) {
     const AWAY: StationId = 5;
     let mut fleet = Fleet::new();
     let backups = Vec::from_iter((0..AWAY).map(|id| fleet.0[id].store.clone()));
@@ -195,9 +205,10 @@ fn a_delivered_order_to_all_reaches_a_straggler_though_every_store_that_had_it_i
     let told = fleet.order_fate(flood.id);
     assert_eq!(told, Some(OrderFate::Delivered { run, unconfirmed }));
     (0..AWAY).for_each(|id| fleet.put_back(id, &backups[usize::from(id)], Kept));
+    fleet.put_back(X, &backups[usize::from(X)], senders_log);
     fleet.0.restart(AWAY).unwrap();
     (0..12).for_each(|_| _ = fleet.0.play_run(&mut ()));
     for id in ROVERS {
-        assert_eq!(fleet.inbox(id), ["flood"], "rover {id}");
+        assert_eq!(fleet.inbox(id), ["flood"], "rover {id} lacks it");
     }
 }

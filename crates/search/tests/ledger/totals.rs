@@ -78,6 +78,17 @@ fn a_total_that_its_season_missed_is_listed_and_the_next_season_has_none_of_it()
 }
 
 #[test]
+#[should_panic(expected = "the total hides it")]
+fn known_issue_a_total_that_is_counted_from_0_keeps_an_addition_of_the_last_season() {
+    let mut fleet = Fleet::new();
+    fleet.add(5);
+    fleet.new_season();
+    assert_eq!(fleet.play(3), 5);
+    fleet.send_total(1, 7).unwrap();
+    assert_eq!(fleet.play(1), 12, "the total hides it");
+}
+
+#[test]
 fn a_repeat_that_its_season_had_counted_is_not_listed() {
     let mut fleet = Fleet::new();
     fleet.send_total(0, 100).unwrap();

@@ -146,21 +146,27 @@ fn known_issue_so_is_one_from_a_wrong_clock_that_had_passed_its_proof() {
 }
 
 #[test]
-fn an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_as_it_recovers() {
-    put_back_an_image_from_a_wrong_time(2);
+fn an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_at_once() {
+    put_back_an_image_from_a_wrong_time(false, 0);
+}
+
+#[test]
+fn so_does_one_whose_clock_had_passed_its_proof_as_it_recovers() {
+    put_back_an_image_from_a_wrong_time(true, 2);
 }
 
 #[test]
 #[should_panic(expected = "a commit is told as an abort")]
-fn known_issue_an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_at_once() {
-    put_back_an_image_from_a_wrong_time(0);
+fn known_issue_an_image_of_a_whole_disk_from_a_proven_wrong_time_forgets_its_abort_at_once() {
+    put_back_an_image_from_a_wrong_time(true, 0);
 }
 
 /// It is asked so many `runs` later.
-fn put_back_an_image_from_a_wrong_time(runs: usize) {
+fn put_back_an_image_from_a_wrong_time(is_proven: bool, runs: usize) {
     let mut fleet = Fleet::new();
     let keys = fleet.0[X].keys.clone();
     let image = fleet.mislead_to(4, |it| {
+        is_proven.then(|| it.0[X].node.prove_clock(5));
         for slot in [0, it.0.fleet().timing().slots_per_run] {
             assert!(it.0[X].advance(Time::At { run: 5, slot }));
         }
@@ -172,7 +178,9 @@ fn put_back_an_image_from_a_wrong_time(runs: usize) {
     fleet.0[X].keys = keys;
     fleet.put_back(X, &image, Lost);
     (0..runs).for_each(|_| _ = fleet.play(1));
-    let told = fleet.0.outcome(X, 5).unwrap();
+    // A daemon tells no abort from that run on, and erases them with its next write.
+    let is_erased = (fleet.0[X].node.taken_back_from()).is_some_and(|it| it <= 5);
+    let told = fleet.0.outcome(X, 5).unwrap().filter(|_| !is_erased);
     assert!(
         told.is_none_or(|it| it.decision.is_some()),
         "a commit is told as an abort"

@@ -111,6 +111,28 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
 }
 
 #[test]
+fn a_rover_reports_a_run_that_images_of_every_relay_have_undone_overnight() {
+    for is_put_back in [false, true] {
+        let (mut sim, relays) = fence();
+        let image = |&id: &StationId| (id, sim[id].store.clone(), sim[id].link_estimates.clone());
+        let images = Vec::from_iter(relays.iter().filter(|_| is_put_back).map(image));
+        add(&mut sim, 0, 5);
+        let counted = sim.play_run(&mut ());
+        shift(&mut sim, 0..0);
+        for (id, store, link_estimates) in images {
+            sim.crash(id);
+            sim[id].link_estimates = link_estimates;
+            restart_with(&mut sim, id, store);
+        }
+        (0..3).for_each(|_| _ = sim.play_run(&mut ()));
+        shift(&mut sim, 0..1);
+        let run = sim.play_run(&mut ());
+        let undone = sim.outcome(0, run).unwrap().unwrap().undone;
+        assert_eq!(undone, is_put_back.then_some(counted));
+    }
+}
+
+#[test]
 fn a_backup_of_the_store_does_not_pass_for_the_last_vote_of_a_wiped_relay() {
     for has_started in [false, true] {
         let (mut sim, relays) = fence();

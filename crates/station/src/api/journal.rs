@@ -25,6 +25,7 @@ pub(super) struct Journal {
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
+    undone: Option<Run>,
     overflowed: Option<Run>,
     algorithm_failed: Option<Run>,
     logged: Option<Status>,
@@ -45,6 +46,7 @@ impl Journal {
             Event::Answer { .. } => self.refused += 1,
             Event::Outcome(ref outcome) if outcome.decision.is_some() => {
                 self.committed += 1;
+                self.undone = self.undone.or(outcome.undone);
                 self.count_aborts(outcome);
                 self.algorithm_failed.take_if(|&mut run| run < outcome.run);
                 self.excluded += u64::from(outcome.counted.is_none());
@@ -102,6 +104,9 @@ impl Journal {
         let loss = self.loss.map(|run| {
             format!("the disk was wiped or rolled back before run {run}, or this is new hardware under an id that had run, or other hardware has had the id: any input that its log lacks, and that no run had counted, is lost until its client sends it again")
         });
+        let undone = self.undone.map(|run| {
+            format!("the fleet has undone committed run {run}, since its voters' disks were put back or its vote was forced: `season_sum` may lack tallies until each rover has been counted again")
+        });
         let aborts = self.aborts.filter(|&(count, _)| count >= ALARMING_ABORTS);
         let aborts = aborts.map(|(_, first)| {
             format!(
@@ -111,7 +116,7 @@ impl Journal {
         let panic = self.has_panicked.then(|| {
             "a request made the station panic, and got no answer: the log says where".to_owned()
         });
-        [aborts, clone, loss, overflow, failure, panic]
+        [aborts, clone, loss, undone, overflow, failure, panic]
             .into_iter()
             .flatten()
     }

@@ -127,7 +127,8 @@ fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
     assert_eq!(sum_after_start(&mut sim), 107);
     for run in 9..12 {
         let outcome = sim.outcome(0, run).unwrap().unwrap();
-        assert!(!outcome.clone_heard && !outcome.recovery.is_some_and(|it| it.disk_was_old));
+        assert!(!outcome.clone_heard && outcome.undone.is_none());
+        assert!(!outcome.recovery.is_some_and(|it| it.disk_was_old));
     }
 }
 

@@ -26,6 +26,8 @@ const MOST_GAPS: usize = 64;
 pub(crate) struct Sight {
     pub run: Run,
     pub row: Row,
+    /// No run that it builds on had members after this one.
+    pub after: Option<Run>,
     /// The salt of a claim that the run grants and does not count.
     pub claim: Option<Salt>,
     pub season: u32,
@@ -134,6 +136,7 @@ impl Log {
         Sight {
             run,
             row,
+            after: self.row.run,
             claim: None,
             season,
             season_from,

@@ -312,6 +312,8 @@ impl Keeper {
         let Some(sight) = sight else {
             return Ok(());
         };
+        let is_undone = |&it: &Run| it < run && Some(it) > sight.after.min(sight.row.name.run);
+        outcome.undone = self.log.row.run.filter(is_undone);
         if let Some(first) = self.unproven_from.take() {
             self.log.prove_times_from(first, edit)?;
         }
