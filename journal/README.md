@@ -76,6 +76,7 @@ Older entries use older words, which the first of these lists.
 | [Quick crossings](quick-crossings.md) | The second crossings are retries that fixed stations ask for, and waves go to the hearers that need them | Stands |
 | [Reports](reports.md) | The window is the run played again, and base camp answers in two bits a rover | Stands |
 | [Records and urgent messages at base camp](records-at-base-camp.md) | A window is one transaction, a retained record is its own cursor, and two gateways take turns | Stands |
+| [What no design can tell apart](what-no-design-can-tell-apart.md) | Each loss or wrong answer that stays has two histories, except three whose fixes are priced | Stands |
 
 ## The thin fence
 

@@ -49,5 +49,5 @@ Its new receipt named the earlier run, and no longer found it. Its first sending
 
 - After a store was lost under an old release, an input with no key from that start is `unknown` if others of the start may have been lost. Release 0.7.0 told them apart by the receipt.
 - An input of formats 1 to 3 whose key had left their ring of 4,096 is `unknown`.
-- The inputs with no key in entries that no known run counted are one sum. If a gap drops that, the receipt of one whose first run is after the gap's row says `counted`. We have not played this.
+- The inputs with no key in entries that no known run counted are one sum. If a gap drops that, the receipt of one whose first run is after the gap's row said `counted`. That is mended since: `no_part_of_a_dropped_sum_is_called_counted`.
 - The converter holds the old store in memory, twice over.

@@ -28,7 +28,7 @@ Two gateways still both see that a record is unpublished. A delay by rank fails 
 
 `test_records_come_whole_in_order_and_once_…` fails without the turns, and fails if the retained record is ignored. It also passed once on RabbitMQ, and once under MQTT 3.1.1.
 
-**Left.** A gateway that stalls for over 10 s between its claim and its batch can repeat that batch. So can two that are on bridged brokers, which do not order claims. A record that one gateway has acknowledged, and that is lost with its disk before any broker or backup has it, comes again only while its rover keeps it.
+**Left.** A gateway that stalled for over 10 s between its claim and its batch could repeat that batch, until [a shared client id](what-no-design-can-tell-apart.md#what-was-fixed) stopped it. Two that are on bridged brokers still can, since those do not order claims. A record that one gateway has acknowledged, and that is lost with its disk before any broker or backup has it, comes again only while its rover keeps it.
 
 ## Urgent messages
 

@@ -265,10 +265,10 @@ None of these was played.
 | **A retry can show that an epoch has begun.** A standby carrier gives the node its seniority, and not the proposal that it held. If that station is an acceptor, every relay asks for the gather's retry in the next run | Mended since: `Handback` has the replica too. `no_retry_follows_a_run_that_a_standby_…` plays it, with a control |
 | **In a stall for lost disks, or just after an upgrade, a rover can bear on a retry.** It decides whether there is a proposal or a report. Only a proposal needs the locks, or leaves an acceptor behind that misses it. Each case needs one more fault | None is known |
 | A report lists each relay that is down, so with hundreds down and few rovers it outgrows its padding. Its pieces, which `is_short` counts, then depend on the rovers that were heard | Cut that list to a fixed room, and assert the pieces |
-| `identity/records/progress` is emptied before each write. A power cut there turns delivered records back to `waiting`, and can raise a false alarm of lost records | Write another file, and rename it |
+| `identity/records/progress` is emptied before each write. A power cut there turns delivered records back to `waiting`, and can raise a false alarm of lost records | Mended since: another file is written and renamed, and a lost one raises no alarm |
 | Base camp's answers are not signed on the air, and a report does not prove its sender. A rover that lies can forge either | It is outside the threat model, which `docs/reports.md` should say |
 
-It found no flaw in the SIV of the fence's frames, and no reuse of a nonce or a pad across restarts, restores or epochs. Two gateways answer one report under one pad, so a rover can tell whether they agree.
+It found no flaw in the SIV of the fence's frames, and no reuse of a nonce or a pad across restarts, restores or epochs. Two gateways answer one report under one pad, so a rover can tell whether they agree. [That is mended since](what-no-design-can-tell-apart.md#what-was-fixed).
 
 ## The last mends
 
@@ -291,3 +291,4 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `in-force` | The restoring edit blamed a theft whose station had been paused since it was signed. So a theft that waited is now judged twice: as before, and from the end of its wait, with no excuse from before that |
 | A season's `orders` | Restored. It also takes the earliest withdrawal, where it took the first line |
 | A season's crew | It repeats a command that had waited and is then refused as silent, since that may have signed. A move with nothing left to do no longer sets it back to that move's scenario |
+| `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It is a plain test. It takes an abort as erased once the node says so, since the daemon does the erasing and the simulator's host does not. Its twin, which recovers first, now has a clock that passed its proof, or it would no longer reach the erasure at a gap. That clock with no recovery is a new known issue |

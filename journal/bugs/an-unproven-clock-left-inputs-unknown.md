@@ -18,7 +18,7 @@ The excuse is out of the search's `must_know`, and a quarter of its seeds now le
 
 An image also tells the aborts of the wrong time. A start now erases the aborts of any time that its log had not proven, if its keys have gone beyond the proven time or its folder is a copy.
 
-An image of the whole disk shows neither. It is byte for byte the disk of a rover that woke on a right clock, aborted a run and was switched off. Only erasing that rover's aborts too would cover it, and then no rover that is out of reach after a long stop would keep a record of its runs. Its first commit shows a gap, and [it erases them then](the-table-of-losses-played.md).
+An image of the whole disk shows neither. It is byte for byte the disk of a rover that woke on a right clock, aborted a run and was switched off. Only erasing that rover's aborts too would cover it, and then no rover that is out of reach after a long stop would keep a record of its runs. Its first commit shows a gap, and [it erases them then](the-table-of-losses-played.md). Since then [every start erases them](../what-no-design-can-tell-apart.md#what-was-fixed), at that price.
 
 ## A date that is still ahead
 
