@@ -22,16 +22,23 @@ pub struct Seal {
 enum FrameCipher {
     Gossip(Cipher),
     Fence(ShortSiv),
+    /// Its key alone, which is expanded for each frame.
+    FenceKey(Key),
 }
 
 impl Seal {
     /// The seal of the run that `keys` are at. None for keys [without a seal](Keys::without_seal).
     pub fn new(fleet: &Fleet, keys: &Keys) -> Option<Self> {
-        Some(Seal::under(fleet, &keys.seal_key()?))
+        Some(Seal::under(fleet, &keys.seal_key()?).expanded())
     }
 
     /// The seal of the frames that show who is in `square`. None beyond a relay's stretch.
     pub fn of_square(fleet: &Fleet, keys: &Keys, square: Square) -> Option<Self> {
+        Some(Seal::small_of_square(fleet, keys, square)?.expanded())
+    }
+
+    /// The same in a twentieth of the memory. Each frame takes about twice as long.
+    pub(crate) fn small_of_square(fleet: &Fleet, keys: &Keys, square: Square) -> Option<Self> {
         let key = keys.seal_key()?.derive(&keys.square_key(square)?.0);
         Some(Seal::under(fleet, &key))
     }
@@ -42,10 +49,17 @@ impl Seal {
         Seal {
             cipher: match fleet.timetable() {
                 None => FrameCipher::Gossip(Cipher::new(&frame_key)),
-                Some(_) => FrameCipher::Fence(ShortSiv::new(&frame_key.derive(b"short tags"))),
+                Some(_) => FrameCipher::FenceKey(frame_key.derive(b"short tags")),
             },
             digest_key: key.derive(b"digests"),
         }
+    }
+
+    fn expanded(mut self) -> Self {
+        if let FrameCipher::FenceKey(key) = &self.cipher {
+            self.cipher = FrameCipher::Fence(ShortSiv::new(key));
+        }
+        self
     }
 
     /// Encrypts `frame` but for the room at its end, and puts the tag there.
@@ -63,6 +77,7 @@ impl Seal {
         match &self.cipher {
             FrameCipher::Gossip(it) => it.seal(slot, frame),
             FrameCipher::Fence(it) => it.seal(slot, binding, frame),
+            FrameCipher::FenceKey(it) => ShortSiv::new(it).seal(slot, binding, frame),
         }
     }
 
@@ -70,6 +85,7 @@ impl Seal {
         match &self.cipher {
             FrameCipher::Gossip(it) => it.open(slot, frame),
             FrameCipher::Fence(it) => it.open(slot, binding, frame),
+            FrameCipher::FenceKey(it) => ShortSiv::new(it).open(slot, binding, frame),
         }
     }
 

@@ -24,6 +24,8 @@ pub(super) struct Voices {
     filler_key: Key,
     /// Those that it may hear.
     squares: Vec<(Square, Arc<SquareKeys>)>,
+    /// Every square's, at a rover that no listener has invited. Expanded, they would fill a microcontroller.
+    anywhere: Vec<Seal>,
     /// Turns come round, so a frame is first tried with the square that opened one a [`CYCLE`] before.
     likely: [u8; CYCLE],
 }
@@ -60,6 +62,7 @@ impl Voices {
             common: Seal::new(fleet, keys)?,
             filler_key: keys.filler_key(),
             squares: Vec::new(),
+            anywhere: Vec::new(),
             likely: [0; CYCLE],
         };
         station.inspect(|&own| it.add(Square::around(it.layout.fence(), own)));
@@ -73,7 +76,13 @@ impl Voices {
         match (stage == Stage::Delivery).then(|| listeners.next()) {
             None => self.add(listeners.map(square)),
             Some(Some(near)) => self.add(Square::around(fence, near)),
-            Some(None) => self.add((0..fence.stations.len() as Index).map(square)),
+            Some(None) => {
+                let mut all = Vec::from_iter((0..fence.stations.len() as Index).map(square));
+                all.sort_unstable();
+                all.dedup();
+                let seal = |it| Seal::small_of_square(&self.fleet, &self.keys, it);
+                self.anywhere = erasing_stack(|| all.into_iter().filter_map(seal).collect());
+            }
         }
     }
 
@@ -109,15 +118,11 @@ impl Voices {
         if to.is_common {
             return open(&self.common);
         }
-        let (likely, squares) = (
-            &mut self.likely[to.slot as usize % CYCLE],
-            self.squares.len(),
-        );
-        let mut places = (usize::from(*likely)..squares).chain(0..(*likely).into());
-        let (place, body) = places.find_map(|place| {
-            let (_, keys) = &self.squares[place];
-            Some((place, open(&keys.seal)?))
-        })?;
+        let likely = &mut self.likely[to.slot as usize % CYCLE];
+        let seals = self.squares.iter().map(|it| &it.1.seal);
+        let (seals, first) = (seals.chain(&self.anywhere).enumerate(), (*likely).into());
+        let mut seals = seals.clone().skip(first).chain(seals.take(first));
+        let (place, body) = seals.find_map(|(place, it)| Some((place, open(it)?)))?;
         *likely = place as u8;
         Some(body)
     }
