@@ -12,6 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Clone, Debug, Default, Eq)]
 pub(super) struct Grid {
     rows: usize,
+    /// A column has room for so many rows, until a later one is set. The last rows are mostly relays', and empty.
+    room: usize,
     columns: Vec<Column>,
 }
 
@@ -36,12 +38,19 @@ impl Column {
 
     #[inline]
     fn word(&self, row: usize) -> u32 {
-        u32::from_le_bytes(*self.bytes[row * self.width..].first_chunk().expect("a row"))
+        let bytes = self.bytes.get(row * self.width..);
+        (bytes.and_then(<[u8]>::first_chunk)).map_or(0, |&it| u32::from_le_bytes(it))
     }
 
     #[inline]
     fn put(&mut self, row: usize, number: u32) {
-        let word = self.word(row) & !self.most | number;
+        let (word, end) = (self.word(row) & !self.most | number, row * self.width + 4);
+        if self.bytes.len() < end {
+            if number == 0 {
+                return;
+            }
+            self.bytes.resize(end, 0);
+        }
         self.bytes[row * self.width..][..4].copy_from_slice(&word.to_le_bytes());
     }
 }
@@ -50,7 +59,15 @@ impl Grid {
     /// All zeros.
     pub fn new(rows: usize, columns: usize) -> Self {
         let columns = vec![Column::new(rows, 0); columns];
-        Grid { rows, columns }
+        Grid {
+            rows,
+            room: rows,
+            columns,
+        }
+    }
+
+    pub fn with_room(self, room: usize) -> Self {
+        Grid { room, ..self }
     }
 
     pub fn rows(&self) -> usize {
@@ -77,7 +94,7 @@ impl Grid {
         assert!(row < self.rows);
         let column = &mut self.columns[column];
         if number > column.most {
-            let old = core::mem::replace(column, Column::new(self.rows, number));
+            let old = core::mem::replace(column, Column::new(self.room, number));
             let rows = if old.most > 0 { self.rows } else { 0 };
             (0..rows).for_each(|row| column.put(row, old.word(row) & old.most));
         }
@@ -155,7 +172,7 @@ impl<'de> Visitor<'de> for Reader {
 fn columns_widen_and_are_saved_as_plain_numbers() {
     let (numbers, mut grid) = (
         vec![0, 255, 7, 256, 127, 128, 0x3fff, 0x4000, 1 << 16, u32::MAX],
-        Grid::new(5, 2),
+        Grid::new(5, 2).with_room(2),
     );
     grid.set(0, 0, 1 << 30);
     (0..10).for_each(|at| grid.set(at / 2, at % 2, numbers[at]));

@@ -99,7 +99,9 @@ impl Rows {
     pub fn new(fleet: &Fleet, strays: &[StationId]) -> Self {
         let width = FIRST_VALUE + fleet.fields().len();
         let needed = strays.last().map_or(0, |&id| usize::from(id) + 1);
-        Rows(Grid::new(needed.max(fleet.class().stations), width).into())
+        let grid = Grid::new(needed.max(fleet.class().stations), width);
+        let room = rovers(fleet).last().map_or(0, |id| usize::from(id) + 1);
+        Rows(grid.with_room(room).into())
     }
 
     /// The ids that were counted as rovers, and are none or a relay's in `fleet`: their epoch was

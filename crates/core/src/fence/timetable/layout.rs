@@ -9,7 +9,6 @@ use once_cell::race::OnceBox;
 
 use super::shape::Shape;
 use super::waves::{CYCLE, Waves};
-use crate::Place;
 use crate::fence::{Fence, Index, Step};
 use crate::wire::mix::mix;
 
@@ -32,7 +31,6 @@ const BORROWERS_APART: f64 = 1.25;
 /// A fence, with all that is worked out from it.
 pub struct Layout {
     fence: Fence,
-    places: Vec<Place>,
     /// The listeners of each colour.
     open: Vec<Vec<Index>>,
     turnaround: u64,
@@ -69,7 +67,6 @@ impl Layout {
     /// The same for a rover, whose class has the `shape`. It is spared the work of giving out the slots.
     pub fn of_shape(fence: Fence, turnaround: u64, shape: Option<Shape>) -> Layout {
         Layout {
-            places: fence.stations.iter().map(|it| it.place()).collect(),
             open: (0..fence.colours()).map(|it| fence.listeners(it)).collect(),
             fence,
             turnaround,
@@ -94,7 +91,8 @@ impl Layout {
     }
 
     fn give_out_slots(&self) -> Slotting {
-        let (fence, places, open) = (&self.fence, &self.places, &self.open);
+        let (fence, open) = (&self.fence, &self.open);
+        let places = &Vec::from_iter(fence.stations.iter().map(|it| it.place()));
         let stations = || 0..places.len() as Index;
         let reaches = |a, b| a != b && fence.path_m(a, b) <= fence.design.reach_m;
         let reached = |a| Vec::from_iter(stations().filter(|&b| reaches(a, b)));
@@ -250,7 +248,8 @@ impl Layout {
 
     /// The distance between two stations.
     pub fn apart_m(&self, a: Index, b: Index) -> f64 {
-        self.places[usize::from(a)].distance(self.places[usize::from(b)])
+        let place = |it: Index| self.fence.stations[usize::from(it)].place();
+        place(a).distance(place(b))
     }
 
     /// The power of a listener's first turns: half way to the next of its colour, which has the same ones.
