@@ -36,11 +36,26 @@ The daemon gains too: that work has left the radio's thread, and a snapshot that
 Reading that number also showed a failure that no play was long enough to meet. The record has 14 bytes a rover in a fleet's first runs, and about 18 once run numbers pass 127 and tallies are real.
 At 2,000 that is over the 32 KiB that `ekv` takes for one value, which is part of the flash's format. A longer value now has its rest under a second key, in the same transaction.
 
-### What is left
+### The peak that the replay lacked
 
-On the board, 800 rovers now take 98 KiB where they took 158, and 100 take 64. That slope gives about 160 for 2,000, **and yet that play still fails.** The rover is counted in calm runs, and after losses of power.
-In the run that brings a theft's announcement, a block of 8,192 bytes is refused. The replay has no such peak, so the likely causes are a heap in fragments, and the board's own queues, which the replay lacks. It is not traced.
-`Identity::take` builds the whole next fleet only to see that it can, beside the present one: about 60 kB in the replay. That is the next thing to cut.
+On the board, 800 rovers then took 98 KiB where they had taken 158. That slope gave about 160 for 2,000, and yet that play ran out of heap around a change.
+
+**Three wrong guesses:** a heap in fragments, the board's own queues, and `Identity::take`, which builds the next fleet beside the present one.
+So we asked the board. Its allocator walked the frame pointers for each block of 900 bytes or more, and printed those when one was refused. Of 204 kB only 92 were in such blocks, the refused one among them.
+One was the list of squares in `Voices`, at a length that no stretch has.
+
+A rover that no listener has invited does not know where it is. To open the delivery, it took the keys of every square of the fence: three expanded AES keys each, or 2.1 kB, which came to about 100 kB.
+That happens after a restart in mid-run, or out of every cell, and only grows with the length of the fence. The replayed rover had been invited in every run.
+
+| Change | Gain at 2,000 | Verdict |
+|---|---|---|
+| Derive each square's keys anew for every frame | All of it | Not built. A delivery can be all filler, and each such frame would cost the simulator every derivation |
+| Stop at the first square that opens a frame | None before that frame | Not built, for the same reason |
+| Keep each square's key, and expand it for a frame | From a failure to 171 KiB | Chosen. The rover opens the same frames, and the simulator's shared cache seldom expands one |
+| A snapshot's columns have no room for the relays' rows | 7.3 kB in the replay | Chosen |
+| The layout keeps no second copy of the relays' places | 7.3 kB in the replay | Chosen. With the last, the board takes **156 of 211 KiB** |
+
+That play's numbers are small. A column takes the bytes that its largest number needs, and two snapshots are held, so a season's runs and tallies should add about 24 kB. That would still fit, with less than a fifth spare. It was not played.
 
 ### What stands before 10,000
 
