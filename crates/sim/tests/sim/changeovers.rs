@@ -141,3 +141,21 @@ fn no_retry_follows_a_run_that_a_standby_carrier_has_played() {
     sim.play_run(&mut control);
     assert!(control.0, "no acceptor remembers the last run");
 }
+
+/// The others have just restarted, so any acceptor that has not is the likely proposer.
+#[test]
+fn a_proposer_that_lacks_the_snapshot_is_sent_it_however_far_it_stands_from_the_root() {
+    for length_m in [2_500.0, 4_000.0] {
+        let scenario = canyon(12, length_m, 1);
+        let (mut sim, relays) = (fleet(&scenario), relays(&scenario));
+        for &relay in &relays {
+            let mut stale = sim[relay].node.clone();
+            sim.play_run(&mut ());
+            stale.take_measured(sim[relay].node.measured());
+            relays.iter().for_each(|&id| sim.restart(id).unwrap());
+            sim[relay].node = stale;
+            let run = sim.play_run(&mut ());
+            assert!(decision(&sim, 0, run).is_some(), "relay {relay}");
+        }
+    }
+}

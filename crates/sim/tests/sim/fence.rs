@@ -494,5 +494,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "b921287ef081e8d9");
+    assert_eq!(&frames.finalize().to_hex()[..16], "4468cf7e1d7d635a");
 }

@@ -134,7 +134,8 @@ fn play(
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let empty = play(&scenario, (0, false), None);
-    assert!(!empty.retried.is_empty(), "the retries are compared too");
+    let retries = 1..RUNS as usize;
+    assert!(retries.contains(&empty.retried.len()), "only some retry");
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");

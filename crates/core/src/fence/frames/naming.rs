@@ -40,6 +40,9 @@ pub(crate) struct Holdings {
 impl Holdings {
     pub(super) const BITS: u32 = KEY + TAG;
 
+    /// Stands for a snapshot that no likely proposer has named yet. None is newer.
+    pub const UNNAMED: u64 = (1 << KEY) - 1;
+
     /// Whether `tag` is that of an announcement, and of theirs.
     pub fn has_announcement(self, tag: u16) -> bool {
         tag != 0 && self.announcement == tag

@@ -9,7 +9,6 @@ use crate::wire::bits::{BitReader, BitWriter, Malformed};
 
 const HEADROOM: u32 = 5;
 const CHANGE: u32 = 4;
-const AGE: u32 = 6;
 const LEVEL: u32 = 5;
 
 /// A raise states the quieter cover of each colour, and the louder of so many.
@@ -39,22 +38,15 @@ pub struct Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RollAnswer {
     pub reply: Reply,
-    /// The runs since that of its snapshot, up to [`OLD`](Self::OLD).
-    pub snapshot_age: u8,
     /// Whether it has played the last run from its start, and had its text.
     pub is_senior: bool,
     /// Its battery's level, or 0 for none.
     pub battery: u8,
 }
 
-impl RollAnswer {
-    /// Stands for any greater age, and for no snapshot.
-    pub const OLD: u8 = (1 << AGE) - 1;
-}
-
 impl Frame for RollAnswer {
     fn bits(_: &Format) -> u32 {
-        STEP + (STEP + 1) + HEADROOM + CHANGE + 3 + AGE + LEVEL
+        STEP + (STEP + 1) + HEADROOM + CHANGE + 3 + LEVEL
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
@@ -69,7 +61,6 @@ impl Frame for RollAnswer {
         );
         bits.put(reply.is_deaf.into(), 1);
         bits.put(reply.has_moved.into(), 1);
-        bits.put(self.snapshot_age.into(), AGE);
         bits.put(self.is_senior.into(), 1);
         bits.put(self.battery.into(), LEVEL);
     }
@@ -88,7 +79,6 @@ impl Frame for RollAnswer {
         };
         Ok(RollAnswer {
             reply,
-            snapshot_age: bits.take(AGE)? as u8,
             is_senior: bits.take_flag()?,
             battery: bits.take(LEVEL)? as u8,
         })

@@ -153,11 +153,10 @@ fn roll_answer() {
     pin(
         RollAnswer {
             reply,
-            snapshot_age: 13,
             is_senior: true,
             battery: 19,
         },
-        "51c352d59c",
+        "51c3527502",
     );
     check(false, |_| {
         let headroom = prop_oneof![0..31u8, Just(u8::MAX)];
@@ -166,8 +165,8 @@ fn roll_answer() {
             headroom,
             maybe(-MOST_CHANGE..=MOST_CHANGE),
         );
-        (steps, any::<[bool; 3]>(), 0..=RollAnswer::OLD, 0..=21u8).prop_map(
-            |(steps, [is_deaf, has_moved, is_senior], snapshot_age, battery)| {
+        (steps, any::<[bool; 3]>(), 0..=21u8).prop_map(
+            |(steps, [is_deaf, has_moved, is_senior], battery)| {
                 let ((sent_at, cover), headroom, change) = steps;
                 let (sent_at, cover) = (Step(sent_at), cover.map(Step));
                 let reply = Reply {
@@ -180,7 +179,6 @@ fn roll_answer() {
                 };
                 RollAnswer {
                     reply,
-                    snapshot_age,
                     is_senior,
                     battery,
                 }

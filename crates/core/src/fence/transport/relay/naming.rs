@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use super::context::Context;
 use crate::fence::Index;
 use crate::fence::frames::{ACCEPTORS, Holdings, Name, NamedList, Sign};
+use crate::fence::timetable::POOLERS;
 use crate::snapshot::hash;
 
 /// In reaches. Acceptors stand so far apart if they can, so that one rockfall takes few of them.
@@ -33,7 +34,8 @@ impl AcceptorList {
         context: &Context,
         heard: impl Iterator<Item = (Index, Sign)> + Clone,
         is_weak: bool,
-        holdings_of: impl FnOnce(&[Sign]) -> (Holdings, bool),
+        announcement: u16,
+        is_senior: impl Fn(&Sign) -> bool,
     ) -> Option<AcceptorList> {
         let (layout, root) = (&context.layout, context.station);
         let apart_m = ACCEPTORS_APART * layout.fence().design.reach_m;
@@ -60,11 +62,14 @@ impl AcceptorList {
             return None;
         }
         let acceptors = Vec::from_iter(chosen.into_iter().map(|(_, sign)| sign));
-        let (holdings, has_senior) = holdings_of(&acceptors);
         let listed = NamedList {
             distance: 0,
-            holdings,
-            has_senior,
+            holdings: Holdings {
+                snapshot: Holdings::UNNAMED,
+                announcement,
+            },
+            // A senior has more merit than any other only if it pools its rows.
+            has_senior: acceptors.iter().take(POOLERS).any(is_senior),
             is_weak,
             acceptors,
         };
@@ -78,7 +83,12 @@ impl AcceptorList {
         AcceptorList::new(context, listed)
     }
 
-    fn new(context: &Context, listed: NamedList) -> Option<AcceptorList> {
+    fn new(context: &Context, mut listed: NamedList) -> Option<AcceptorList> {
+        // The list names the oldest snapshot that a likely proposer holds, and holders of a newer one send that.
+        let (own, oldest) = (context.carryover, &mut listed.holdings.snapshot);
+        if listed.acceptors.contains(&context.sign) && (own.is_senior() || !listed.has_senior) {
+            *oldest = own.snapshot.min(*oldest);
+        }
         let root = listed
             .acceptors
             .first()?
@@ -108,9 +118,13 @@ impl BestList {
     /// Takes the relay's own list, or one that it has heard.
     pub fn consider(&mut self, met: Option<AcceptorList>) {
         assert!(!self.is_closed, "no later frame has a list");
-        if let Some(met) = met
-            && self.best.as_ref().is_none_or(|it| met.is_better_than(it))
-        {
+        let Some(mut met) = met else { return };
+        if let Some(best) = self.best.as_mut().filter(|it| it.name == met.name) {
+            let both = [best, &mut met].map(|it| &mut it.listed.holdings.snapshot);
+            let oldest = u64::min(*both[0], *both[1]);
+            both.into_iter().for_each(|it| *it = oldest);
+        }
+        if self.best.as_ref().is_none_or(|it| met.is_better_than(it)) {
             self.best = Some(met);
         }
     }

@@ -8,8 +8,7 @@ use super::hearsay::{HeardListener, Hearsay};
 use super::naming::AcceptorList;
 use crate::Place;
 use crate::fence::access::RelayScheduler;
-use crate::fence::frames::{Holdings, Raise, RollAnswer, Sign, Verdict};
-use crate::fence::timetable::POOLERS;
+use crate::fence::frames::{Raise, RollAnswer, Sign, Verdict};
 use crate::fence::{Index, LinkEstimates};
 
 #[derive(Clone)]
@@ -18,16 +17,9 @@ pub(super) struct Roll {
     link_estimates: LinkEstimates,
     answers: BTreeMap<Index, Sign>,
     attendance: Vec<Attendee>,
-    /// What each of those has said of its snapshot.
-    snapshots: BTreeMap<Sign, Held>,
+    seniors: Vec<Sign>,
     /// How steadily listeners have heard its own answers.
     steadiness: i32,
-}
-
-#[derive(Clone, Copy)]
-struct Held {
-    is_senior: bool,
-    age: u8,
 }
 
 /// What the gather reports of a fixed station.
@@ -46,7 +38,7 @@ impl Roll {
             link_estimates,
             answers: BTreeMap::new(),
             attendance: Vec::new(),
-            snapshots: BTreeMap::new(),
+            seniors: Vec::new(),
             steadiness: 0,
         }
     }
@@ -93,7 +85,6 @@ impl Roll {
         let own = context.carryover;
         Some(RollAnswer {
             reply: scheduler.roll_call().sending(offset)?,
-            snapshot_age: snapshot_age(context),
             is_senior: own.is_senior(),
             battery: own.battery,
         })
@@ -114,8 +105,7 @@ impl Roll {
                 battery: 0,
             });
         }
-        let (is_senior, age) = (answer.is_senior, answer.snapshot_age);
-        self.snapshots.insert(sign, Held { is_senior, age });
+        self.seniors.extend(answer.is_senior.then_some(sign));
     }
 
     pub fn verdict(&self, scheduler: &RelayScheduler, hearsay: &Hearsay) -> Option<Verdict> {
@@ -174,38 +164,12 @@ impl Roll {
             || passes.into_iter().map(steadiness).sum::<i32>() <= 0;
         let further = hearsay.listeners().iter().map(|it| (it.station, it.sign));
         let answered = self.answers.iter().map(|(&station, &sign)| (station, sign));
-        AcceptorList::of_root(context, answered.chain(further), is_weak, |acceptors| {
-            let (snapshot, has_senior) = self.oldest_snapshot(context, acceptors);
-            let holdings = Holdings {
-                snapshot,
-                announcement,
-            };
-            (holdings, has_senior)
-        })
-    }
-
-    /// The key of the oldest that a likely proposer among the `acceptors` holds, and whether those are seniors.
-    /// Holders of a newer one send that.
-    fn oldest_snapshot(&self, context: &Context, acceptors: &[Sign]) -> (u64, bool) {
-        let own = Held {
-            is_senior: context.carryover.is_senior(),
-            age: snapshot_age(context),
+        let is_senior = |it: &Sign| match *it == context.sign {
+            true => context.carryover.is_senior(),
+            false => self.seniors.contains(it),
         };
-        let held = |it: &Sign| {
-            (*it == context.sign)
-                .then_some(own)
-                .or(self.snapshots.get(it).copied())
-        };
-        // A senior has more merit than any other only if it pools its rows.
-        let mut poolers = acceptors.iter().take(POOLERS).filter_map(held);
-        let has_senior = poolers.any(|it| it.is_senior);
-        let likely = (acceptors.iter().filter_map(held)).filter(|it| it.is_senior || !has_senior);
-        let key = match likely.map(|it| it.age).max().unwrap_or(own.age) {
-            age if age == own.age => context.carryover.snapshot,
-            RollAnswer::OLD => 0,
-            age => last_run_s_key(context).saturating_sub(age.into()),
-        };
-        (key, has_senior)
+        let heard = answered.chain(further);
+        AcceptorList::of_root(context, heard, is_weak, announcement, is_senior)
     }
 
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
@@ -228,15 +192,6 @@ impl Roll {
             scheduler.hear_promise(from, raise.covers);
         }
     }
-}
-
-fn last_run_s_key(context: &Context) -> u64 {
-    1 << u32::BITS | context.run
-}
-
-fn snapshot_age(context: &Context) -> u8 {
-    let age = last_run_s_key(context).saturating_sub(context.carryover.snapshot);
-    age.min(RollAnswer::OLD.into()) as u8
 }
 
 /// For a station that was heard in these `passes` of a roll call: 1 for several, -1 for one, 0 for none.
