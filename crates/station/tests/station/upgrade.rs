@@ -70,6 +70,9 @@ fn sum_after_start(sim: &mut Sim) -> Value {
     let run = (0..3).map(|_| sim.play_run(&mut ())).last().unwrap();
     let decision = sim.outcome(0, run).unwrap().unwrap().decision.unwrap();
     assert_eq!(decision.excluded, [0; 0]);
+    for (id, run) in (0..6).flat_map(|id| (run - 2..=run).map(move |run| (id, run))) {
+        assert_eq!(sim.outcome(id, run).unwrap().unwrap().undone, None);
+    }
     decision.result["sum"].clone()
 }
 
@@ -127,8 +130,7 @@ fn a_former_coordinator_sees_no_clone_and_no_old_disk_after_the_upgrade() {
     assert_eq!(sum_after_start(&mut sim), 107);
     for run in 9..12 {
         let outcome = sim.outcome(0, run).unwrap().unwrap();
-        assert!(!outcome.clone_heard && outcome.undone.is_none());
-        assert!(!outcome.recovery.is_some_and(|it| it.disk_was_old));
+        assert!(!outcome.clone_heard && !outcome.recovery.is_some_and(|it| it.disk_was_old));
     }
 }
 
