@@ -16,6 +16,8 @@ Two other fences for the gateway were not built. A lease that it checks before i
 
 An urgent order that is [lost with its sender's store](a-field-lead-s-day.md) was played on processes. It is `no-record`, under an alarm that the disk was wiped, and `order --wait` sent its own again and had it delivered.
 
+Seven of the ten outside and operators' cases of 0.14.0 pass as they are. In `audit-panics-after-an-add-and-a-move` the move no longer retires a relay, and it passes with the ground 400 m further on. The firmware's two were not played.
+
 ## Wrong answers that stay
 
 | Row | One history | The other | What is the same |
