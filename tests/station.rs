@@ -348,9 +348,10 @@ fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
 }
 
 /// glibc's caches of freed blocks are bounded, but fill slowly and at random, and would hide a leak.
-/// So do its arenas, since on a virtual clock two threads take turns at the store.
+/// So do its arenas, since on a virtual clock two threads take turns at the store, and its spare stacks.
 fn uncached(mut program: Command) -> Command {
-    let tunables = "glibc.malloc.tcache_count=0:glibc.malloc.arena_max=1";
+    let tunables =
+        "glibc.malloc.tcache_count=0:glibc.malloc.arena_max=1:glibc.pthread.stack_cache_size=0";
     program.env("GLIBC_TUNABLES", tunables);
     program
 }
@@ -377,12 +378,14 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(
         println!(
             "run {last}: {private} KiB private, {stacks} in stacks, {peak} KiB at most, {disk} KiB on the disk"
         );
-        // Load decides when a stack first gets its deepest call, or a second is needed. So they have a bound.
         assert!(stacks <= 512);
-        marks.push((private, peak, disk));
+        marks.push((private, peak, disk, stacks));
     }
     let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);
     assert!(end.0 <= half.0 + 32 * runs / 1000);
+    // Load decides whether the stack of a thread that has ended is still there. It takes 52 KiB.
+    let late_stacks = marks.iter().rev().take(3).map(|it| it.3).min();
+    assert!(late_stacks <= Some(half.3 + 64));
     // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
     assert!(end.2 - half.2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
     end.1

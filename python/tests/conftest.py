@@ -1,5 +1,6 @@
 """A base camp of real processes, on a clock that the test steps."""
 
+import itertools
 import json
 import os
 import re
@@ -26,10 +27,10 @@ known_issue = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 def until(find: Callable[[], T | None]) -> T:
-    """Waits for something to be found. The limit only ends a test that would hang."""
-    end = time.monotonic() + 150
+    """The limits only end a test that would hang. A try may play a run, so both must pass."""
+    end, tries = time.monotonic() + 150, itertools.count()
     while not (found := find()):
-        assert time.monotonic() < end
+        assert next(tries) < 100 or time.monotonic() < end
         time.sleep(0.05)
     return found
 

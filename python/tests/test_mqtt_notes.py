@@ -130,18 +130,19 @@ def test_a_correction_that_waited_stays_in_its_season(
     assert last_word(camp, lambda it: it.add(-36, key="fix")) == "superseded"
 
 
+def begin_season(camp: Camp) -> None:
+    camp.new_season(camp.last_run + 3)
+    camp.play(5)
+    camp.run("submit fleet/station-0 --add 100")
+    camp.play(2)
+
+
 @pytest.mark.parametrize("is_of_this_season", [True, False])
 def test_a_new_sender_s_wait_for_the_broker_is_dated(
     camp: Camp, crew: Subscriber, is_of_this_season: bool
 ) -> None:
-    def begin_season() -> None:
-        camp.new_season(camp.last_run + 3)
-        camp.play(5)
-        camp.run("submit fleet/station-0 --add 100")
-        camp.play(2)
-
     if is_of_this_season:
-        begin_season()
+        begin_season(camp)
     crew.wait(f"{OWN}/runs/{camp.last_run}")
     crew.send("input", '{"add": 1, "key": "sample"}')
     crew.wait(FATE, fate="waiting")
@@ -156,7 +157,7 @@ def test_a_new_sender_s_wait_for_the_broker_is_dated(
         call = pool.submit(Gateway(line, station=0, timeout=150).add, -30, key="fix")
         time.sleep(RESEND_SECONDS + 1)
         if not is_of_this_season:
-            begin_season()
+            begin_season(camp)
         # More runs than the gateway keeps the dates of.
         for _ in range(12):
             camp.play()
@@ -254,14 +255,8 @@ def test_a_new_sender_s_correction_that_timed_out_keeps_its_season(
 ) -> None:
     """It has never heard a date, as the broker hangs. The gateway then restarts."""
 
-    def begin_season() -> None:
-        camp.new_season(camp.last_run + 3)
-        camp.play(5)
-        camp.run("submit fleet/station-0 --add 100")
-        camp.play(2)
-
     if is_of_this_season:
-        begin_season()
+        begin_season(camp)
     crew.wait(f"{OWN}/runs/{camp.last_run}")
     # Ages are saved with each run, and the time of the restart is not counted.
     time.sleep(5 * RESEND_SECONDS * is_of_this_season)
@@ -272,7 +267,7 @@ def test_a_new_sender_s_correction_that_timed_out_keeps_its_season(
     with pytest.raises(TimeoutError):
         Gateway(line.client, station=0, timeout=RESEND_SECONDS + 1).add(-30, key="fix")
     if not is_of_this_season:
-        begin_season()
+        begin_season(camp)
     camp.kill("gateway")
     camp.processes["broker"].send_signal(signal.SIGCONT)
     connect(camp)

@@ -149,12 +149,12 @@ def test_no_record_is_acknowledged_that_base_camp_has_not_saved(fenced: Camp) ->
     assert rover.record_fate("k") == "waiting"
     Path(ROVER, "gateway/history.sqlite").unlink()
     with ThreadPoolExecutor() as threads:
-        fate = threads.submit(Station(rover.folder, timeout=150).record, b"basalt", key="k")
+        fate = threads.submit(Station(rover.folder, timeout=900).record, b"basalt", key="k")
         until(lambda: camp.play() and fate.done())
     assert fate.result()["fate"] == "delivered"
     assert "YmFzYWx0" in camp.run(f"export {ROVER} --by record")
     with pytest.raises(Refused, match="at most"):
-        Station(rover.folder, timeout=30).record(bytes(1 << 20), key="long")
+        Station(rover.folder, timeout=150).record(bytes(1 << 20), key="long")
     assert "no folder" in camp.run(f"backup {ROVER} unplugged/backup", code=2)
     camp.run("plan mesh --reports 0 --runs 0 --out plain")
     camp.run("fleet apply fleet plain --via fleet/station-1")
@@ -206,7 +206,7 @@ def test_an_urgent_message_is_an_alarm_until_it_is_cleared(camp: Camp) -> None:
     camp.broker()
     crew, url = camp.subscribe(), camp.gateway()
     with ThreadPoolExecutor() as threads:
-        rover = Station("fleet/station-3", timeout=150)
+        rover = Station("fleet/station-3", timeout=900)
         sending = threads.submit(rover.order, "MAYDAY", key="k", to=1, urgent=True)
         until(lambda: camp.play() and sending.done())
     until(lambda: "rover 3 has sent an urgent" in "".join(crew.texts(f"{OWN}/alarms")))

@@ -56,6 +56,12 @@ fn chains(fleet: &Fleet, epoch: u32) -> [Key; 2] {
     [&file[1..33], &file[34..66]].map(|key| key.try_into().unwrap())
 }
 
+/// Their file ends with the 15 keys from the root to the leaf.
+fn announcement_keys(fleet: &Fleet) -> Vec<Key> {
+    let file = read(fleet, 0, "announcement-keys");
+    Vec::from_iter(file.as_rchunks().1.iter().rev().take(15).copied())
+}
+
 /// Of these frames and their slots, the ones that any 16 bytes of `dump` open.
 fn opened(dump: &[u8], frames: &[(u64, Vec<u8>)]) -> Vec<bool> {
     let mut opened = vec![false; frames.len()];
@@ -128,9 +134,7 @@ fn a_stations_memory_holds_this_runs_keys_and_no_earlier_ones() {
 #[test]
 fn after_a_changeover_its_memory_holds_nothing_that_opens_the_announcement() {
     let mut fleet = Fleet::provision("one-speaker");
-    let tree_keys = read(&fleet, 0, "announcement-keys");
-    // The file ends with the 15 keys from the root to the leaf.
-    let mut old = Vec::from_iter(tree_keys.as_rchunks().1.iter().rev().take(15).copied());
+    let mut old = announcement_keys(&fleet);
     old.extend(chains(&fleet, 0));
     fleet.start("virtual");
     // Station 0 opens the announcement itself, as it comes from station 1.
@@ -163,6 +167,24 @@ fn a_station_that_plans_no_more_runs_keeps_no_schedule_of_its_last() {
     assert!(holds(&capture(&fleet, 3, &[]), &draws));
     (3..5).for_each(|run| fleet.play_through(run));
     capture(&fleet, 5, &[draws]);
+}
+
+#[test]
+fn a_rover_whose_retirement_a_theft_has_dropped_comes_back_with_no_old_announcement_key() {
+    for mut fleet in [Fleet::huddled(), Fleet::counted_fence()] {
+        let old = announcement_keys(&fleet);
+        fleet.make("wrong", "fleet", 8, "--over-the-air --retire 0");
+        fleet.give([1], "wrong");
+        fleet.play(1..=3);
+        fleet.run("steer air cut 0");
+        fleet.run("fleet stolen fleet 3 --via fleet/station-1");
+        fleet.play(4..=9);
+        assert!(fleet.alarms(0).contains("cannot join"));
+        fleet.restart(0);
+        fleet.run("steer air heal");
+        let run = fleet.play_until(10..17, |run| fleet.result(0, run)["count"] == ROVERS - 1);
+        capture(&fleet, run + 2, &old);
+    }
 }
 
 /// The run, which is before 128, that the keys on the disk of station `id` are at.

@@ -182,3 +182,23 @@ fn provisioning_gives_out_nothing_until_it_is_whole() {
         });
     }
 }
+
+#[test]
+fn a_station_that_stops_as_it_takes_a_change_s_rival_never_holds_both() {
+    let model = model(|fleet| {
+        fleet.announce(60, "");
+        fleet.erase("next");
+        fleet.make("saved/rival", "fleet", 9, "--over-the-air --retire 3");
+    });
+    let line = "rekey fleet/station-0 --from rival";
+    interrupt_everywhere(&model, line, |fleet| {
+        let first_runs = || Vec::from_iter(fleet.held().iter().map(|it| it.first_run));
+        assert!(
+            matches!(first_runs()[..], [0] | [0, 60 | 9]),
+            "{:?}",
+            first_runs()
+        );
+        fleet.run(line);
+        assert_eq!(first_runs(), [0, 9]);
+    });
+}

@@ -62,7 +62,7 @@ fn a_theft_takes_three_runs_though_the_next_commits_another_change() {
         fleet.see_through(4, &other);
         fleet.play_through(5);
         assert_eq!(fleet.status(0)["last_commit"]["epoch"], 2);
-        assert!(fleet.result(3, 5).is_null() && !fleet.result(0, 5).is_null());
+        assert!(fleet.result(3, 5).is_null() && fleet.result(0, 5)["sum"] == 255 - 8);
     }
 }
 

@@ -151,10 +151,12 @@ fn a_fleet_in_which_0_3_0_took_an_epoch_back_is_safe_from_its_next_one() {
 }
 
 #[test]
-fn a_season_that_0_3_0_may_have_begun_is_not_given_again_by_a_later_epoch() {
+fn a_number_and_a_season_that_0_3_0_may_have_given_are_not_given_again() {
     let fleet = fleet_of_0_3_0();
+    fleet.refuses(&line("next", "fleet", 60, AIR), "follows this one already");
     fleet.erase("right");
-    fleet.make("next", "fleet", 60, AIR);
+    assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
+    assert!(!fleet.opens("twin-of-3", "next"));
     let options = "--over-the-air --new-season";
     fleet.make("later", "next", 70, options);
     let season = fleet.roster("later").season;

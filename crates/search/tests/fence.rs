@@ -55,17 +55,26 @@ fn a_run_commits_whenever_its_root_dies() {
     world.assert_sound();
 }
 
-#[test]
-fn an_acceptor_that_has_missed_the_entries_is_not_the_proposer() {
-    // On a shorter fence, every acceptor hears each cell's entries from its listener.
-    let mut world: World = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
+/// On a shorter one, every acceptor hears each cell's entries from its listener.
+fn long_fence() -> World {
+    let mut world = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
     assert!(world.play_calm_run());
+    world
+}
+
+fn miss_the_gather(world: &mut World, relays: Vec<StationId>) {
     let timing = world.sim().fleet().timing().clone();
     let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+    world.play_to(start_of(PhaseKind::Gather).unwrap());
+    world.act(Deafen(relays));
+    world.play_to(start_of(PhaseKind::Offers).unwrap());
+}
+
+#[test]
+fn an_acceptor_that_has_missed_the_entries_is_not_the_proposer() {
+    let mut world = long_fence();
     for relay in world.relays().to_vec() {
-        world.play_to(start_of(PhaseKind::Gather).unwrap());
-        world.act(Deafen(vec![relay]));
-        world.play_to(start_of(PhaseKind::Offers).unwrap());
+        miss_the_gather(&mut world, vec![relay]);
         world.heal();
         let run = world.play_run();
         let decision = world.sim()[0].decision(run);
@@ -120,19 +129,17 @@ fn a_run_that_one_rover_has_heard_outlasts_every_relay_while_that_rover_is_off()
 /// Nor does it find this, since the gather nearly always brings the newest snapshot.
 #[test]
 fn acceptors_that_have_missed_a_run_and_then_the_gather_do_not_undo_that_run() {
-    let mut world: World = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
-    assert!(world.play_calm_run());
-    let timing = world.sim().fleet().timing().clone();
-    let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
-    let centre = world.relays()[..11].to_vec();
+    let mut world = long_fence();
+    // If fewer lack the run, one that holds it proposes.
+    let centre = world.relays()[..20].to_vec();
+    let full = quiet_mesh_sim::Disk::new(0, Some(quiet_mesh_sim::WriteFault::Lost));
     world.act_all((0..ROVERS).map(|id| Offer(id, Change::Add(1 << id))));
-    world.act_all(centre.iter().copied().map(Pause));
-    assert!(aborting(&mut world).len() < ROVERS.into());
+    world.act_all(centre.iter().map(|&id| Disk(id, full)));
+    assert_eq!(aborting(&mut world), [0; 0]);
+    world.act_all(centre.iter().copied().map(Crash));
     world.heal();
     world.act_all((0..ROVERS).map(Crash));
-    world.play_to(start_of(PhaseKind::Gather).unwrap());
-    world.act(Deafen(centre));
-    world.play_to(start_of(PhaseKind::Offers).unwrap());
+    miss_the_gather(&mut world, centre);
     world.act(Deafen(Vec::new()));
     world.play_run();
     world.act(Start(0));

@@ -27,11 +27,16 @@ function launch(name, live, { pace = 3, out = `${name}-out` } = {}) {
   return { says, signal: (name) => child.kill(name), stop: () => (isStopping = child.kill("SIGINT")) && once(child, "exit") };
 }
 
+function survey(name) {
+  const [header, ...rows] = readFileSync(`${name}/stations.csv`, "utf8").trim().split("\n");
+  const [xs, ys] = ["x_m", "y_m"].map((it) => rows.map((row) => row.split(",")[header.split(",").indexOf(it)]));
+  const [relays, listeners] = ["relay", "listener"].map((it) => [...rows.keys()].filter((id) => rows[id].includes(it)));
+  return { header, rows, xs, ys, relays, listeners, fromWest: listeners.toSorted((a, b) => xs[a] - xs[b]) };
+}
+
 // Before run N, rover 0 drives to rover 100 + N % 100, so the map tells which run it is of.
-const [header, ...rows] = readFileSync("fenced/stations.csv", "utf8").trim().split("\n");
-const column = (name) => rows.map((row) => row.split(",")[header.split(",").indexOf(name)]);
-const [xs, ys, roles] = ["x_m", "y_m", "role"].map(column);
-const rovers = roles.filter((it) => it === "rover").length;
+const { header, rows, xs, ys, relays, listeners } = survey("fenced");
+const rovers = rows.length - relays.length;
 writeRows("fenced/stations.csv", [`${header},name`, ...rows.map((row, id) => `${row},${["<img src=x>", "7", "Ame\u0301lie"][id] ?? ""}`)]);
 writeRows("fenced/moves.csv", ["run,station,x_m,y_m", ...Array.from(Array(1000).keys(), (at) => `${at},0,${xs[100 + (at % 100)]},${ys[100 + (at % 100)]}`)]);
 
@@ -55,10 +60,8 @@ assert.match(await station(0).textContent(), /<img src=x>/, "a name stays text")
 await page.getByRole("heading", { name: /run \d+, (entries|gather|spread)/ }).waitFor();
 
 // Base camp is told of each kind of trouble.
-const relays = [...roles.keys()].filter((id) => roles[id] === "relay");
 const distance = (a, b) => Math.hypot(xs[a] - xs[b], ys[a] - ys[b]);
 const nearest = (to, among) => among.toSorted((a, b) => distance(a, to) - distance(b, to));
-const listeners = relays.filter((id) => rows[id].includes("listener"));
 const lost = nearest(50, listeners).slice(0, 4);
 fault("crash", `1,4-10,${lost}`);
 fault("pause", "2");
@@ -132,9 +135,9 @@ await page.waitForFunction(
   () => document.querySelector("#phases .current:last-child") && !document.querySelector('[data-state="gathering"]') && !document.querySelector('[data-state="no answer"]'),
 );
 
-// The page greys out while the launcher is stopped.
-cluster.signal("SIGSTOP");
-await page.getByText("does not answer").waitFor().finally(() => cluster.signal("SIGCONT"));
+// The page greys out while the launcher is stopped. A shell that exits can wake it, so the signal is repeated.
+const stops = setInterval(() => cluster.signal("SIGSTOP"), 200);
+await page.getByText("does not answer").waitFor().finally(() => (clearInterval(stops), cluster.signal("SIGCONT")));
 await page.getByText("does not answer").waitFor({ state: "hidden" });
 
 // A tab that is hidden through two runs and the end comes back to the last run, and its map.
@@ -183,10 +186,11 @@ await page.getByText("does not answer").waitFor({ state: "hidden" });
 await next.stop();
 
 // A flood breaks the fence. The scenario has it, so `heal` brings back only one listener.
-const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
-const flood = relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760);
-writeRows("fenced/faults.csv", ["at,until,kind,stations", `1,2,crash,${weak}`, `1,,crash,${flood.join(" ")}`]);
-const flooded = launch("fenced", samePort, { out: "flooded-out" });
+const shore = survey("flooded");
+const [weak] = shore.fromWest.slice(shore.fromWest.length / 3);
+const flood = shore.relays.filter((id) => id !== weak && Math.abs(shore.xs[id] - shore.xs[weak]) < 760);
+writeRows("flooded/faults.csv", ["at,until,kind,stations", `1,2,crash,${weak}`, `1,,crash,${flood.join(" ")}`]);
+const flooded = launch("flooded", samePort);
 await page.goto(await flooded.says(/http:\S+\/(?=\n)/));
 await flooded.says(/run 0:/);
 run("fault", "flooded-out", "crash", `${weak}`);
@@ -231,9 +235,8 @@ const strike = (...words) => run("fault", "hairpins-out", ...words);
 await page.goto(await bent.says(/http:\S+\/(?=\n)/));
 await page.getByText(/heard of (\d+) of \1 relays/).waitFor();
 await page.getByLabel("who committed").check();
-const fence = await page.locator('[data-state="relay up"]').evaluateAll((all) => [...new Set(all.map((it) => it.dataset.station))]);
-const bends = readFileSync("hairpins/stations.csv", "utf8").split("\n").filter((row) => row.includes("listener"));
-strike("crash", `${bends.toSorted((a, b) => a.split(",")[1] - b.split(",")[1]).slice(0, bends.length * 0.45).map((row) => parseInt(row))}`);
+const { relays: fence, fromWest } = survey("hairpins");
+strike("crash", `${fromWest.slice(0, fromWest.length * 0.45)}`);
 await page.waitForFunction(() => {
   const middle = (it) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])(it.getBoundingClientRect());
   const [tiles, excluded, rovers] = ["polygon.unserved", "circle.excluded", '[data-state="committed"], [data-state="aborted"]'].map((it) =>

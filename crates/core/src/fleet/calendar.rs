@@ -180,7 +180,7 @@ mod tests {
     }
 
     #[test]
-    fn a_calendar_waits_just_until_it_overlaps_no_earlier_run() {
+    fn a_calendar_moves_just_until_it_overlaps_no_earlier_run() {
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut draw = || Calendar {
             period_ns: *[12, 20, 30, 60].choose(rng).unwrap(),
@@ -188,7 +188,7 @@ mod tests {
             run_ns: rng.random_range(1..5),
             air: None,
         };
-        let (mut moved, mut refused) = (0, 0);
+        let (mut moved, mut refused, mut led_into_last_period) = (0, 0, 0);
         for [old @ .., new] in (0..300).map(|_| [draw(), draw(), draw()]) {
             let later = |shift_ns| Calendar { shift_ns, ..new };
             let mut choices = (new.shift_ns..new.shift_ns + 60).map(later);
@@ -196,7 +196,14 @@ mod tests {
             assert_eq!(new.clear_of(&old), first_clear, "{old:?} {new:?}");
             moved += usize::from(first_clear.is_some_and(|it| it != new));
             refused += usize::from(first_clear.is_none());
+
+            let leads = 0..=new.period_ns as i64 / 2 - old[0].run_ns.max(old[1].run_ns) as i64;
+            let mut choices = leads.map(|it| later(new.shift_ns - it));
+            let ahead = choices.find(|it| old.iter().all(|old| !overlap(it, old)));
+            assert_eq!(new.ahead_of(&old), ahead, "{old:?} {new:?}");
+            let period = |it: Calendar| it.shift_ns.div_euclid(it.period_ns as i64);
+            led_into_last_period += usize::from(ahead.is_some_and(|it| period(it) < period(new)));
         }
-        assert!(moved > 30 && refused > 30, "{moved} {refused}");
+        assert!(moved > 30 && refused > 30 && led_into_last_period > 0);
     }
 }

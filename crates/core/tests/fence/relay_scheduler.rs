@@ -180,7 +180,7 @@ fn no_neighbour_borrows_while_a_caller_takes_the_listener_to_be_up() {
 #[test]
 fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
     let mut outcomes = BTreeSet::new();
-    for seed in 0..120 {
+    for (seed, is_wholly) in (0..120).flat_map(|it| [(it, true), (it, false)]) {
         let random = &mut SmallRng::seed_from_u64(seed);
         let (doubted, lost) = (random.random_range(3..17), random.random_range(0.0..1.0));
         // Only one listener hears it answer, so the others' word of it depends on that one's verdict.
@@ -190,10 +190,11 @@ fn stations_that_disagree_on_who_is_down_open_no_cell_without_its_covers() {
             (0..20u16).map(|it| it.abs_diff(doubted) > 3 && random.random_bool(0.3)),
         );
         is_mute[usize::from(doubted)] = random.random_bool(0.5);
+        let is_missed = |from, to| is_wholly || from != doubted || misses[usize::from(to)];
         let open = opened(|block, [from, to]| match block.stage {
             RollCall => from == doubted && to != witness,
             Verdicts => [doubted, witness].contains(&from) && misses[usize::from(to)],
-            Raises => is_mute[usize::from(from)] && (from != doubted || misses[usize::from(to)]),
+            Raises => is_mute[usize::from(from)] && is_missed(from, to),
             _ => false,
         });
         let halves = [doubted % 13, doubted % 13 + 13].map(|it| &open[usize::from(it)]);

@@ -58,7 +58,8 @@ function look() {
   // A map that is hidden or squeezed flat has no scale.
   if (!map.clientWidth || !map.clientHeight) return;
   const { x, y, px } = view ?? whole();
-  const [width, height] = [map.clientWidth * px, map.clientHeight * px];
+  const [across, down] = [map.clientWidth, map.clientHeight];
+  const [width, height] = [across * px, down * px];
   const [left, top] = [x - width / 2, y - height / 2];
   map.setAttribute("viewBox", `${left} ${top} ${width} ${height}`);
   map.style.setProperty("--px", px);
@@ -71,7 +72,7 @@ function look() {
     const box = { x: (e - left) / px, y: (f - top) / px, width: 16 + 7 * mark.lastChild.textContent.length };
     const meets = (it) => Math.abs(it.y - box.y) < 15 && it.x < box.x + box.width && box.x < it.x + it.width;
     const isWanted = mark.matches(".down, .low, .missing") || px < (mark.matches(".heard") ? 1 : 5);
-    const isInView = box.x > 0 && box.x < map.clientWidth && box.y > 0 && box.y < map.clientHeight;
+    const isInView = box.x > 0 && box.x < across && box.y > 0 && box.y < down;
     if (mark.classList.toggle("named", mark.classList.toggle("chosen", mark === own) || (isWanted && isInView && !taken.some(meets)))) taken.push(box);
   }
   if (own) byId("chosen").textContent = `${own.lastChild.textContent} (#${chosen}): ${own.querySelector("title").textContent}`;

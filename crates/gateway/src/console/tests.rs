@@ -152,6 +152,20 @@ fn a_break_shows_who_was_heard_on_this_side_until_the_next_result() {
 }
 
 #[test]
+fn a_missing_rover_is_drawn_above_the_others_and_a_planned_place_is_called_that() {
+    let camp = &mut Camp::new();
+    camp.setting.starts = (0..6).map(|id| (id, Default::default())).collect();
+    camp.commit(0, &[4], 10);
+    let console = camp.console(0, 0, 0);
+    let page = camp.page(&console);
+    let top = page.rsplit("<g class=\"mark ").next().unwrap();
+    assert!(
+        top.starts_with("planned missing")
+            && top.contains("Missing. The plan starts it at 0, 0 m.")
+    );
+}
+
+#[test]
 fn a_rover_may_have_been_back_in_a_result_that_is_not_known() {
     let camp = &mut Camp::new();
     camp.commit(0, &[2], 10);

@@ -94,12 +94,9 @@ fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
             "{deaf:?}, {deafer:?}"
         );
     }
-    let without_callers = |mut fence: Fence| {
-        fence.design.callers = 0;
-        winding().exposure(&fence, 0.8).alone
-    };
-    let alone = [fence, WINDING.fence.clone(), sparse.fence].map(without_callers);
-    assert!(alone.iter().any(|&it| it > 0.75), "the control: {alone:?}");
+    let mut control = WINDING.fence.clone();
+    control.design.callers = 0;
+    assert!(winding().exposure(&control, 0.8).alone > 0.75);
 }
 
 #[test]

@@ -265,7 +265,8 @@ fn orders_for_rovers_that_are_gone_hold_up_no_other() {
 
 #[test]
 fn a_receipt_and_a_withdrawal_change_nothing_that_a_post_hears() {
-    let [quiet, busy] = [false, true].map(|is_busy| {
+    let [quiet, busy, control] = [0, 1, 2].map(|twin| {
+        let is_busy = twin > 0;
         let mut sim = fleet(8, ALL);
         play(&mut sim);
         let run = is_busy.then(|| send(&mut sim, Some(1)));
@@ -275,12 +276,16 @@ fn a_receipt_and_a_withdrawal_change_nothing_that_a_post_hears() {
             sim.order(1, order("b", None, 1)).unwrap();
             sim[1].call(|node, _| node.withdraw(OrderId::of_key("b")));
         }
-        let heard = [(); 4].map(|()| overhear(&mut sim));
+        // In the control the addressee is silent for a run, as if it had nothing to confirm.
+        (twin == 2).then(|| sim.cut_power(7));
+        let first = overhear(&mut sim);
+        (twin == 2).then(|| sim.restart(7).unwrap());
+        let heard = (first, [(); 3].map(|()| overhear(&mut sim)));
         assert_eq!(fate(&sim, 0, "a"), run.and_then(|run| delivered(run, 0)));
         assert_eq!(fate(&sim, 1, "b"), is_busy.then_some(OrderFate::Withdrawn));
         heard
     });
-    assert_eq!(quiet, busy);
+    assert!(quiet == busy && quiet != control);
 }
 
 /// No rover commits the run that carries it, so its addressee only learns that run as the next withdraws it.

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use quiet_mesh_core::{Catalog, Fleet, Order, OrderFate, Role, Run, StationId};
+use quiet_mesh_core::{Catalog, Fleet, Order, OrderFate, PhaseKind, Role, Run, StationId};
 use quiet_mesh_sim::{Power, Sim, player};
 use serde_json::{Value, json};
 
-use crate::fence::canyon;
+use crate::fence::{canyon, play_until};
 use crate::fleets::*;
 
 struct Crew {
@@ -215,6 +215,31 @@ fn an_order_crosses_to_a_shift_that_shares_one_run_and_is_in_no_result_meanwhile
     assert_eq!(fate(&crew.sim, 0, "a"), delivered(run, 0));
 }
 
+#[test]
+#[should_panic(expected = "it has no result")]
+fn known_issue_a_lone_rover_that_is_killed_after_the_proposal_learns_its_result() {
+    let mut crew = Crew::new(12, 1_000.0, "census");
+    let run = crew.work(0..1, 2)["follows"].as_u64().unwrap() + 2;
+    play_until(&mut crew.sim, PhaseKind::Decision);
+    crew.night(1);
+    assert_eq!(crew.work(0..1, 1)["follows"], run);
+    crew.work(0..1, 5);
+    assert!(
+        !learned_by_any(&crew.sim, run).is_empty(),
+        "it has no result"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it has no result")]
+fn known_issue_shifts_that_never_overlap_learn_each_other_s_results() {
+    let mut crew = Crew::new(12, 1_000.0, "census");
+    crew.work(0..6, 1);
+    crew.work(6..12, 5);
+    let learned = crew.sim[6].node.learned(1, &crew.sim[6].store).unwrap();
+    assert!(learned.is_some(), "it has no result");
+}
+
 /// The snapshot has room to count the holders of two orders at a time, and of none for as long as a shift.
 #[test]
 fn receipts_for_orders_to_all_add_up_over_shifts_that_are_each_too_few() {
@@ -252,7 +277,7 @@ fn a_coordinator_sits_through_a_run_that_it_commits_and_that_counts_nobody() {
     // This one enters, and is no member.
     restart_with(&mut crew.sim, 4, Default::default());
     cut_off(&mut crew.sim, 2..4);
-    crate::fence::play_until(&mut crew.sim, quiet_mesh_core::PhaseKind::Spread);
+    play_until(&mut crew.sim, PhaseKind::Spread);
     assert_eq!(play(&mut crew.sim)["count"], 0);
     set(&mut crew.sim, 3, "priority", 117);
     assert_eq!(crew.work(2..4, 1)["coordinator"], 2);
@@ -324,7 +349,7 @@ fn relays_keep_orders_for_a_shift_that_shares_no_run_and_no_rover() {
 fn a_proposal_that_no_rover_heard_costs_the_next_run_no_member() {
     let mut crew = Crew::new(300, 8_000.0, "census sites");
     set(&mut crew.sim, 5, "site", 9);
-    crate::fence::play_until(&mut crew.sim, quiet_mesh_core::PhaseKind::Spread);
+    play_until(&mut crew.sim, PhaseKind::Spread);
     cut_off(&mut crew.sim, 0..300);
     crew.sim.play_run(&mut ());
     set(&mut crew.sim, 4, "site", 9);

@@ -75,7 +75,7 @@ fn a_lone_rover_is_counted_at_once_after_a_week_in_which_every_relay_restarts() 
 #[test]
 fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
     // The control is an image of each whole disk, which nothing shows to be old.
-    for is_noticed in [true, false] {
+    for (is_emptied, keeps_notes) in [(true, true), (true, false), (false, true), (false, false)] {
         let (mut sim, relays) = fence();
         let image = |&id: &StationId| (sim[id].store.clone(), sim[id].link_estimates.clone());
         let images = Vec::from_iter(relays.iter().map(image));
@@ -85,19 +85,15 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
         assert_eq!(census(&mut sim), Some([1, 1_005]));
         each(&mut sim, keepers, Sim::cut_power);
         for (&id, image) in others.iter().zip(&images[2..]) {
-            let store = if is_noticed {
-                MemoryStore::default()
-            } else {
-                // Its last vote is noted beside its link estimates.
-                sim.crash(id);
-                sim[id].link_estimates = image.1.clone();
-                image.0.clone()
-            };
+            let (store, notes) = (!is_emptied).then(|| image.clone()).unwrap_or_default();
+            sim.crash(id);
+            // Its last vote is noted beside its link estimates.
+            (!keeps_notes).then(|| sim[id].link_estimates = notes);
             restart_with(&mut sim, id, store);
         }
         shift(&mut sim, 1..ROVERS);
         let last = (0..3).map(|_| census(&mut sim)).last().unwrap();
-        if !is_noticed {
+        if !is_emptied && !keeps_notes {
             assert_eq!(last, Some([11, 1_000]));
             continue;
         }

@@ -44,16 +44,22 @@ impl Algorithm for Slow {
     }
 }
 
-/// Three stations, and what stalls the algorithm of station 0.
+/// Three stations, and what stalls the algorithm of station 0. That one takes the virtual clock for this `clock`.
 fn start(clock: Clock) -> (Site, Arc<Stall>) {
     let mut roster = rovers(3);
     roster.algorithms = vec!["slow".into()];
     let mut site = Site::provision(&roster);
-    site.start_air(clock);
+    site.start_air(Clock::Virtual);
+    let line = line(&site, "line", Frames::InTime);
     let stalls: [Arc<Stall>; 3] = Default::default();
     for (id, stall) in (0..).zip(&stalls) {
         let catalog = Catalog::default().with(Slow(stall.clone()));
-        let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
+        let address = (id == 0 && clock == Clock::Real).then(|| line.clone());
+        let daemon = Daemon::open(
+            &site.folder(id),
+            address.unwrap_or(site.address()),
+            &catalog,
+        );
         site.stations.insert(id, Running::start(daemon.unwrap()));
     }
     site.await_time();
@@ -64,7 +70,7 @@ fn start(clock: Clock) -> (Site, Arc<Stall>) {
 fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     let (mut site, stall) = start(Clock::Real);
     let held = stall.gate.write();
-    site.play_through(4);
+    (0..5).for_each(|run| play_in_its_time(&mut site, run));
     wait_until(|| stall.has_begun.load(Ordering::SeqCst));
     assert_eq!(site.control().status().unwrap().counts.missed_plans, 0);
     drop(held);
@@ -347,11 +353,12 @@ fn a_run_that_a_station_is_away_for_does_not_call_its_algorithm() {
 fn an_algorithm_that_never_ends_holds_up_neither_clients_nor_a_stop() {
     for clock in [Clock::Real, Clock::Virtual] {
         let (mut site, stall) = start(clock);
-        site.play_through(0);
+        play_in_its_time(&mut site, 0);
         let client = site.client(0);
         client.wait_for_run(0, LONG).unwrap();
         let _held = stall.gate.write();
         stall.has_begun.store(false, Ordering::SeqCst);
+        std::thread::sleep(Duration::from_nanos(site.timing().period_ns));
         let (run, slot) = (1, site.timing().slots_per_run);
         site.control().hold_at(Time::At { run, slot }).unwrap();
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
@@ -392,11 +399,11 @@ fn it_keeps_it_through_a_change_of_epoch_too() {
     });
     let held = stall.gate.write();
     let old_epoch = played(&site);
-    site.play_through(3);
+    (0..4).for_each(|run| play_in_its_time(&mut site, run));
     // The change needs a sync, for which a busy disk may take any time.
     wait_until(|| played(&site) != old_epoch);
     assert!(site.control().wait_attached(&[0, 1, 2], LONG).unwrap());
-    site.play_through(4);
+    play_in_its_time(&mut site, 4);
     assert!(stall.has_begun.load(Ordering::SeqCst));
     drop(held);
     wait_until(|| {
