@@ -59,16 +59,18 @@ fn floors_that_lie_far_apart_are_counted_although_a_tenth_of_all_frames_are_lost
 
 #[test]
 fn a_guard_between_two_floors_tells_its_battery_level() {
-    let scenario = floors(&[(0.0, 0.0), (8e3, 0.0)], "reference");
-    let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
-    (relays.iter()).for_each(|&id| sim[id].node.set_battery(Some(50)));
-    let mut heard = BTreeSet::new();
-    for _ in 0..8 {
-        sim.play_run(&mut ());
-        let batteries = sim.node(0).unwrap().status().last_run.unwrap().batteries;
-        heard.extend(batteries.into_iter().map(|it| it.0));
+    for apart_m in [7e3, 8e3, 9e3, 13e3] {
+        let scenario = floors(&[(0.0, 0.0), (apart_m, 0.0)], "reference");
+        let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
+        (relays.iter()).for_each(|&id| sim[id].node.set_battery(Some(50)));
+        let mut heard = BTreeSet::new();
+        for _ in 0..8 {
+            sim.play_run(&mut ());
+            let batteries = sim.node(0).unwrap().status().last_run.unwrap().batteries;
+            heard.extend(batteries.into_iter().map(|it| it.0));
+        }
+        assert_eq!(Vec::from_iter(heard), relays, "{apart_m}");
     }
-    assert_eq!(Vec::from_iter(heard), relays);
 }
 
 #[test]

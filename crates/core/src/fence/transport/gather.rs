@@ -116,7 +116,9 @@ impl Gather {
     fn ready(&self, turn: Turn, beyond: i32) -> impl Iterator<Item = (usize, &Held)> {
         self.rows.farthest_first(beyond, move |number, it| {
             let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
-            let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
+            // A battery's level may go outward, since its station's place is public.
+            let is_level = number >= self.numbers.rovers + ASKS;
+            let is_on_its_way = turn.is_central || is_level || it.rear >= turn.front.into();
             let is_due = number < turn.due || number >= self.numbers.rovers && turn.due > 0;
             is_report || is_due && is_on_its_way || number >= self.numbers.first_station
         })
