@@ -29,7 +29,7 @@ Nine runs were played and all committed. Yet the export had the ten rested numbe
 
 | Case | What stops it | What holds the promise now |
 |---|---|---|
-| `withdrawn-order-after-a-restore` | It expects `withdrawn` at once | Adapted to `withdrawing`, it passes. `nor_does_one_whose_withdrawal_only_the_log_has` |
+| `withdrawn-order-after-a-restore` | It expects `withdrawn` at once | Adapted to `withdrawing`, it passes. `a_withdrawn_order_does_not_come_back_with_a_backup` |
 | `reinstated-rovers-undo-runs`, `rekey-erases-begun-epoch`, `taken-back-hardware-keeps-keys` | `provision` no longer takes `--has-committed` | Adapted, all three pass |
 | `repeated-move-uproots-every-relay` | **It exits 1.** It reads the rovers' new places from the epoch's scenario, which now keeps their old ones, so they never walk over | Adapted to move them, it passes. `a_move_names_the_rovers_and_the_floor_that_it_leaves` |
 | `catch-up-after-longer-period` | **It exits 1.** It sets a straggler's clock to run 23 at the fleet's run 5, as a changed period once did. Run numbers are time now | `a_multiple_of_the_period_is_a_rest_…`. No test was found in which a station misses the start of a rest |

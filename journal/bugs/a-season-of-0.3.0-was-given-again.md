@@ -9,6 +9,6 @@ The rovers were in season 1 already, so nothing started again, and `season_sum` 
 
 **Fix.** No epoch's season is beyond its own number, and the numbers that a gap may hide stay missing from the history. So a new season now comes after the highest number that has no record. This also holds for a history that 0.6.0 wrote.
 
-**Test.** `a_season_that_0_3_0_may_have_begun_is_not_given_again_by_a_later_epoch`, on real folders of 0.3.0, was seen to fail without the fix.
+**Test.** `a_number_and_a_season_that_0_3_0_may_have_given_…`, on real folders of 0.3.0, was seen to fail without the fix.
 
 **Cost.** In such a fleet the seasons skip some numbers, once.

@@ -14,7 +14,7 @@ The shorter period then read that time as three times as many runs.
 **Cost.** After such a move, the first run of the next change of period may be late by as much.
 
 **Through a restart.** At first the move was not saved, which its author saw by reading. A channel that was restarted between the two changes read run 601 where the calendar had 11.
-The move is now kept with the anchor in `clock.json`, and an older file reads as having none. `a_channel_that_is_restarted_between_two_changes_of_period_…` was written first, and failed.
+The move is now kept with the anchor in `clock.json`, and an older file reads as having none. The case of `stations_that_come_late_…` with a restart was written first, and failed.
 
 **A later epoch started early.** An independent test of the radio, by a model, then saw a first run start 4 s after the run before it, where 16 s was due. The move was taken off at every change of period, also for a calendar
 that goes on from the one that was moved up. It now stays if the new calendar would be ahead of air time without it. `a_clock_that_was_moved_up_for_one_period_…` failed without that, and it costs nothing.

@@ -116,6 +116,20 @@ fn a_proposed_ground_follows_the_true_one() {
 }
 
 #[test]
+#[should_panic(expected = "it has a gap")]
+fn known_issue_a_proposed_ground_follows_a_ring() {
+    let mut scenario = generate::basin(200, 1);
+    let radius_m = 5.0 * scenario.range_m;
+    for (nth, it) in (0..).zip(&mut scenario.stations) {
+        let (north, east) = (f64::from(nth) / 200.0 * std::f64::consts::TAU).sin_cos();
+        (it.place.x_m, it.place.y_m) = (radius_m * east, radius_m * north);
+    }
+    let ground = scenario.proposed_ground().unwrap();
+    let mut offsets_m = (scenario.stations.iter()).map(|it| ground.distance_m(it.place));
+    assert!(offsets_m.all(|it| it == 0.0), "it has a gap");
+}
+
+#[test]
 fn open_country_and_small_groups_get_no_ground() {
     for (seed, stations) in (0..).zip((1..300).step_by(3).chain([800, 3_000])) {
         let ground = generate::basin(stations, seed).proposed_ground();

@@ -76,29 +76,18 @@ fn a_withdrawn_order_stays_so_after_a_lost_log() {
 
 #[test]
 fn a_withdrawn_order_does_not_come_back_with_a_backup() {
-    for own_entry in [Kept, Lost] {
+    // With no run between, only the log has the withdrawal.
+    for (own_entry, has_runs) in [(Kept, true), (Lost, true), (Kept, false)] {
         let mut fleet = Fleet::new();
         let id = fleet.order();
         let backup = fleet.0[X].store.clone();
         fleet.withdraw(id);
-        fleet.play(2);
+        has_runs.then(|| fleet.play(2));
         fleet.put_back(X, &backup, own_entry);
         fleet.play(4);
         assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
         assert!(fleet.inbox(WITNESS).is_empty());
     }
-}
-
-#[test]
-fn nor_does_one_whose_withdrawal_only_the_log_has() {
-    let mut fleet = Fleet::new();
-    let id = fleet.order();
-    let backup = fleet.0[X].store.clone();
-    fleet.withdraw(id);
-    fleet.put_back(X, &backup, Kept);
-    fleet.play(4);
-    assert_eq!(fleet.order_fate(id), Some(OrderFate::Withdrawn));
-    assert!(fleet.inbox(WITNESS).is_empty());
 }
 
 /// The log of 0.14.0 kept 15 bits of an order, so about six of these passed for the withdrawn one.

@@ -14,6 +14,7 @@ use super::{Shared, State};
 /// How long the radio waits for the node. Plans with no fence are asked for 2 s ahead, so this makes none
 /// of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
+const _: () = assert!(PATIENCE.as_millis() < 2_000);
 
 /// How soon that wait sees that the node is held up by the algorithm, and will not answer.
 const GLANCE: Duration = Duration::from_millis(1);

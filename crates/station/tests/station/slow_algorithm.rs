@@ -44,22 +44,21 @@ impl Algorithm for Slow {
     }
 }
 
+fn catalog_of(stall: &Arc<Stall>) -> Catalog {
+    Catalog::default().with(Slow(stall.clone()))
+}
+
 /// Three stations, and what stalls the algorithm of station 0. That one takes the virtual clock for this `clock`.
 fn start(clock: Clock) -> (Site, Arc<Stall>) {
     let mut roster = rovers(3);
     roster.algorithms = vec!["slow".into()];
     let mut site = Site::provision(&roster);
     site.start_air(Clock::Virtual);
-    let line = line(&site, "line", Frames::InTime);
+    let mut line = (clock == Clock::Real).then(|| line(&site, "line", Frames::InTime));
     let stalls: [Arc<Stall>; 3] = Default::default();
-    for (id, stall) in (0..).zip(&stalls) {
-        let catalog = Catalog::default().with(Slow(stall.clone()));
-        let address = (id == 0 && clock == Clock::Real).then(|| line.clone());
-        let daemon = Daemon::open(
-            &site.folder(id),
-            address.unwrap_or(site.address()),
-            &catalog,
-        );
+    for (id, catalog) in (0..).zip(stalls.iter().map(catalog_of)) {
+        let address = line.take().unwrap_or(site.address());
+        let daemon = Daemon::open(&site.folder(id), address, &catalog);
         site.stations.insert(id, Running::start(daemon.unwrap()));
     }
     site.await_time();
@@ -83,63 +82,51 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
 }
 
 /// A fence with a rover parked in a listener's place, and a post beside each station. Its ground is rough
-/// and was not sounded, so what each run measures bears on the next.
-struct Fenced {
-    site: Site,
-    /// It stalls every station's algorithm.
-    stall: Arc<Stall>,
-    parked: StationId,
+/// and was not sounded, so what each run measures bears on the next. The stall is every station's.
+type Fenced = (Site, Arc<Stall>, StationId);
+
+/// The rovers take either `clock` for a real one. Each daemon is `set_up` before it runs.
+fn start_fence(clock: Clock, set_up: fn(&mut Daemon)) -> Fenced {
+    let mut scenario = canyon(2);
+    let mut stations = scenario.stations.iter();
+    let parked = (stations.position(|it| it.duty == Some(FenceDuty::Listener))).unwrap();
+    scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
+    scenario.posts = Post::numbered(scenario.stations.iter().map(|it| it.place));
+    (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
+    scenario.class.radio.overhead_us = 500;
+    scenario.fit_fence().unwrap();
+    let mut site = Site::provision(&roster_of(&scenario).unwrap());
+    let stall = Arc::<Stall>::default();
+    let catalog = catalog_of(&stall);
+    scenario.impairments.shadowing = 0.1;
+    site.start_air_over(&scenario, clock);
+    let line = line(&site, "line", Frames::InTime);
+    for id in site.roster.clone().ids() {
+        let address = match clock == Clock::Virtual && scenario.rovers().contains(&id) {
+            true => line.clone(),
+            false => site.address(),
+        };
+        let mut daemon = Daemon::open(&site.folder(id), address, &catalog).unwrap();
+        set_up(&mut daemon);
+        site.stations.insert(id, Running::start(daemon));
+    }
+    site.await_time();
+    (site, stall, parked as StationId)
 }
 
-impl Fenced {
-    /// The rovers take either `clock` for a real one. Each daemon is `set_up` before it runs.
-    fn start(clock: Clock, set_up: fn(&mut Daemon)) -> Fenced {
-        let mut scenario = canyon(2);
-        let mut stations = scenario.stations.iter();
-        let parked = (stations.position(|it| it.duty == Some(FenceDuty::Listener))).unwrap();
-        scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
-        scenario.posts = Post::numbered(scenario.stations.iter().map(|it| it.place));
-        (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
-        scenario.class.radio.overhead_us = 500;
-        scenario.fit_fence().unwrap();
-        let mut site = Site::provision(&roster_of(&scenario).unwrap());
-        let stall = Arc::<Stall>::default();
-        let catalog = Catalog::default().with(Slow(stall.clone()));
-        scenario.impairments.shadowing = 0.1;
-        site.start_air_over(&scenario, clock);
-        let line = line(&site, "line", Frames::InTime);
-        for id in site.roster.clone().ids() {
-            let address = match clock == Clock::Virtual && scenario.rovers().contains(&id) {
-                true => line.clone(),
-                false => site.address(),
-            };
-            let mut daemon = Daemon::open(&site.folder(id), address, &catalog).unwrap();
-            set_up(&mut daemon);
-            site.stations.insert(id, Running::start(daemon));
-        }
-        site.await_time();
-        let parked = parked as StationId;
-        Fenced {
-            site,
-            stall,
-            parked,
-        }
+/// With an epoch by hand that begins with run 1, for which every radio is opened anew.
+fn start_before_an_epoch(clock: Clock) -> Fenced {
+    let it = start_fence(clock, Daemon::never_time_out);
+    let (site, catalog) = (&it.0, catalog_of(&it.1));
+    let mut next = site.roster.clone();
+    next.first_run = 1;
+    let next = next.after(&site.roster, &Default::default()).unwrap();
+    let out = site.provision_in("epoch-1", &next, 2).unwrap();
+    for id in next.ids() {
+        install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
+        site.client(id).reload().unwrap();
     }
-
-    /// With an epoch by hand that begins with run 1, for which every radio is opened anew.
-    fn start_before_an_epoch(clock: Clock) -> Fenced {
-        let it = Fenced::start(clock, Daemon::never_time_out);
-        let (site, catalog) = (&it.site, Catalog::default().with(Slow(it.stall.clone())));
-        let mut next = site.roster.clone();
-        next.first_run = 1;
-        let next = next.after(&site.roster, &Default::default()).unwrap();
-        let out = site.provision_in("epoch-1", &next, 2).unwrap();
-        for id in next.ids() {
-            install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
-            site.client(id).reload().unwrap();
-        }
-        it
-    }
+    it
 }
 
 /// Names the epoch that the channel plays.
@@ -170,20 +157,13 @@ enum Epoch {
 /// What the posts hear in six runs, of which the algorithm of run 0 outlasts three more if it `overruns`.
 fn heard_in_lockstep(epoch: Epoch, overruns: bool) -> Vec<Vec<String>> {
     let (has_epoch, is_announced) = (epoch == Epoch::ByHand, epoch == Epoch::OverTheAir);
-    let Fenced {
-        mut site,
-        stall,
-        parked,
-    } = match has_epoch {
-        true => Fenced::start_before_an_epoch(Clock::Virtual),
-        false => Fenced::start(Clock::Virtual, |_| ()),
+    let (mut site, stall, parked) = match has_epoch {
+        true => start_before_an_epoch(Clock::Virtual),
+        false => start_fence(Clock::Virtual, |_| ()),
     };
     let (old_epoch, ids) = (played(&site), Vec::from_iter(site.roster.ids()));
     if is_announced {
-        let (catalog, via) = (
-            Catalog::default().with(Slow(stall.clone())),
-            ids[ids.len() - 1],
-        );
+        let (catalog, via) = (catalog_of(&stall), ids[ids.len() - 1]);
         hand_announcement(&site.folder(via), &announcement(&site, 3), &catalog).unwrap();
         site.client(via).reload().unwrap();
     }
@@ -245,11 +225,7 @@ fn nor_does_one_while_a_change_spreads_and_is_committed() {
 
 #[test]
 fn a_parked_rover_votes_while_its_algorithm_overruns() {
-    let Fenced {
-        mut site,
-        stall,
-        parked,
-    } = Fenced::start(Clock::Virtual, |_| ());
+    let (mut site, stall, parked) = start_fence(Clock::Virtual, |_| ());
     let (quorum, fixed) = (site.status(parked).quorum, site.roster.link());
     let relays = Vec::from_iter(fixed.voters().filter(|&it| it != parked));
     let held = stall.gate.write();
@@ -289,11 +265,7 @@ fn a_parked_rover_votes_while_its_algorithm_overruns() {
 /// The change has syncs of its own, for which the next run's first silence is too short.
 #[test]
 fn radios_change_epoch_between_runs_and_never_wait_for_the_algorithm() {
-    let Fenced {
-        mut site,
-        stall,
-        parked,
-    } = Fenced::start_before_an_epoch(Clock::Real);
+    let (mut site, stall, parked) = start_before_an_epoch(Clock::Real);
     let held = stall.gate.write();
     site.play_through(0);
     wait_until(|| stall.has_begun.load(Ordering::SeqCst));
@@ -322,11 +294,7 @@ fn radios_change_epoch_between_runs_and_never_wait_for_the_algorithm() {
 /// The gap between the runs ends with the radio's hello. Any wait for the algorithm would never end.
 #[test]
 fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
-    let Fenced {
-        mut site,
-        stall,
-        parked,
-    } = Fenced::start_before_an_epoch(Clock::Virtual);
+    let (mut site, stall, parked) = start_before_an_epoch(Clock::Virtual);
     let _held = stall.gate.write();
     site.stations.retain(|&id, _| id == parked);
     let old_epoch = played(&site);
@@ -389,7 +357,7 @@ fn a_run_that_the_algorithm_aborts_says_so() {
 fn it_keeps_it_through_a_change_of_epoch_too() {
     let [(mut site, stall), (mut quick, _)] = [Clock::Real, Clock::Virtual].map(|clock| {
         let (mut site, stall) = start(clock);
-        let catalog = Catalog::default().with(Slow(Arc::default()));
+        let catalog = catalog_of(&stall);
         let out = provision_next(&mut site, 3, 1, &[]);
         for id in 0..3 {
             install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();

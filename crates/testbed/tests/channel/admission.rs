@@ -152,12 +152,17 @@ fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
     channel.await_stations(&everyone());
 }
 
-#[test]
-fn bad_bytes_cost_only_their_own_connection() {
+fn all_but_the_first() -> (Site, Running, Vec<Station>) {
     let config = config();
     let mut channel = Running::start(&config);
-    let stations: Vec<Station> = (1..STATIONS).map(|id| station(&config, id)).collect();
+    let stations = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
     channel.await_stations(&everyone()[1..]);
+    (config, channel, stations)
+}
+
+#[test]
+fn bad_bytes_cost_only_their_own_connection() {
+    let (config, mut channel, stations) = all_but_the_first();
     channel.control.release().unwrap();
     let (air, steering) = (
         config.dir.join(Address::SOCKET),
@@ -274,10 +279,7 @@ fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
 
 #[test]
 fn the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again() {
-    let config = config();
-    let mut channel = Running::start(&config);
-    let _others = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
-    channel.await_stations(&everyone()[1..]);
+    let (config, mut channel, _others) = all_but_the_first();
     let later_epoch = epoch(2);
     let ask = || {
         let mut stream = UnixStream::connect(config.dir.join(Address::SOCKET)).unwrap();
@@ -297,10 +299,7 @@ fn the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again() {
 
 #[test]
 fn the_virtual_clock_does_not_outrun_a_station_that_it_has_caught_up_with() {
-    let config = config();
-    let mut channel = Running::start(&config);
-    let _others = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
-    channel.await_stations(&everyone()[1..]);
+    let (config, mut channel, _others) = all_but_the_first();
     let address = Address::of_channel(&config.dir);
     let ahead = Station::start(address, 0, toy_fleet(), deadline(1));
     // By then it pauses for half a second or more.

@@ -292,42 +292,28 @@ fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_kee
 
 #[test]
 fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
-    let (started, config, old) = (Instant::now(), real_config(), every(600));
-    let (channel, stations) = Running::with_fleet(&config, &old);
-    stations[0].first_told(at(0, 1));
-    drop(channel);
-    drop(stations);
-    age_anchor(&config.dir, 700);
-    let mut channel = Running::start(&config);
-    let new = with_period(old.clone(), 10, 1);
-    for fleet in [new.clone(), old, new] {
-        let stations = all_of(&fleet, &config);
-        stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
+    for is_restarted_between in [false, true] {
+        let (started, config, old) = (Instant::now(), real_config(), every(600));
+        let (channel, stations) = Running::with_fleet(&config, &old);
+        stations[0].first_told(at(0, 1));
+        drop((channel, stations));
+        age_anchor(&config.dir, 700);
+        let visit = |fleet| {
+            let stations = all_of(fleet, &config);
+            stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
+        };
+        let (mut channel, new) = (Running::start(&config), with_period(old.clone(), 10, 1));
+        visit(&new);
+        visit(&old);
+        if is_restarted_between {
+            drop(channel);
+            channel = Running::start(&config);
+        }
+        visit(&new);
+        let time = channel.status().time;
+        let latest = deadline(13 + started.elapsed().as_secs() / 10);
+        assert!(time <= latest, "{time:?}");
     }
-    assert!(channel.status().time <= deadline(13 + started.elapsed().as_secs() / 10));
-}
-
-#[test]
-fn a_channel_that_is_restarted_between_two_changes_of_period_does_not_multiply_the_run() {
-    let (started, config, old) = (Instant::now(), real_config(), every(600));
-    let (channel, stations) = Running::with_fleet(&config, &old);
-    stations[0].first_told(at(0, 1));
-    drop(channel);
-    drop(stations);
-    age_anchor(&config.dir, 700);
-    let visit = |fleet| {
-        let stations = all_of(&fleet, &config);
-        stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
-    };
-    let (channel, new) = (Running::start(&config), with_period(old.clone(), 10, 1));
-    visit(new.clone());
-    visit(old);
-    drop(channel);
-    let mut channel = Running::start(&config);
-    visit(new);
-    let time = channel.status().time;
-    let latest = deadline(13 + started.elapsed().as_secs() / 10);
-    assert!(time <= latest, "{time:?}");
 }
 
 /// Makes it as if the channel of this folder had been dead for so much longer.
