@@ -167,14 +167,17 @@ fn a_number_and_a_season_that_0_3_0_may_have_given_are_not_given_again() {
 
 #[test]
 fn an_epoch_that_0_2_0_made_and_took_back_gives_up_its_number_and_its_keys() {
-    let fleet = fleet_of_0_3_0();
-    // That release wrote the same folders, and noted only where it had made the latest.
-    fleet.erase("right");
-    fs::remove_file(fleet.dir().join("fleet/successors-air")).unwrap();
-    let gone = fleet.dir().join("right");
-    fs::write(fleet.dir().join("fleet/successor"), gone.to_str().unwrap()).unwrap();
-    assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
-    assert!(!fleet.opens("twin-of-3", "next") && fleet.opens("fleet/station-0", "next"));
+    for way in [AIR, ""] {
+        let fleet = fleet_of_0_3_0();
+        // That release wrote the same folders, and noted only where it had made the latest.
+        fleet.erase("right");
+        fs::remove_file(fleet.dir().join("fleet/successors-air")).unwrap();
+        let gone = fleet.dir().join("right");
+        fs::write(fleet.dir().join("fleet/successor"), gone.to_str().unwrap()).unwrap();
+        assert!(fleet.make("next", "fleet", 60, way)["epoch"].as_u64() > Some(2));
+        let opens = |it| fleet.opens(it, "next");
+        assert!(way != AIR || !opens("twin-of-3") && opens("fleet/station-0"));
+    }
 }
 
 #[test]

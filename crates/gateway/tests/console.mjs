@@ -41,9 +41,9 @@ await sees(desk, "#missing li", /Cedar 2 #12[^]*battery may be flat[^]*Last repo
 await sees(desk, "#to-check li", /Hazel 1 #5[^]*Battery 15%/);
 await sees(desk, "#figures", /rovers reported[^]*Records saved so far: [1-9]/);
 await desk.waitForFunction((count) => document.querySelectorAll(".mark.reported").length >= count - 1, rovers);
-// Cedar 2 comes and goes. Hazel 1 and a relay stay low.
-const marks = [".mark.planned, .mark.reported", '.mark.low:not([data-station="12"])', '.mark.low.named:not([data-station="12"])'];
-assert.deepEqual(await desk.evaluate((all) => all.map((it) => document.querySelectorAll(it).length), marks), [rovers, 2, 2]);
+// Cedar 2 comes and goes. Hazel 1 and a relay stay low, and the relay's name goes first.
+const marks = [".mark.planned, .mark.reported", '.mark.low:not([data-station="12"])', ".mark.low.named:not(.reported)"];
+assert.deepEqual(await desk.evaluate((all) => all.map((it) => document.querySelectorAll(it).length), marks), [rovers, 2, 1]);
 assert.ok((await desk.locator(".mark.down").count()) > 0 && (await desk.locator(".floor path").count()) > 0);
 assert.equal(await desk.locator("#finders table").last().locator("a").count(), 10);
 

@@ -38,15 +38,6 @@ fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
 }
 
 #[test]
-#[should_panic(expected = "it sits out")]
-fn known_issue_a_rover_is_counted_in_a_season_s_first_run() {
-    let mut fleet = Fleet::new();
-    fleet.new_season();
-    fleet.add(30);
-    assert_eq!(fleet.play(1), 30, "it sits out");
-}
-
-#[test]
 fn a_correction_that_its_season_never_counted_takes_nothing_from_the_next() {
     for runs_between in [0, 1] {
         let mut fleet = Fleet::new();
