@@ -60,6 +60,16 @@ The summary is made afresh from the whole file after each run, at about 0.2 s a 
 
 Reports, records and urgent messages [came later](records-at-base-camp.md).
 
+## At 800 rovers
+
+`console.mjs` passed with 800 rovers on 998 real processes, in 8 minutes on six shared cores. That is too long for CI, and `ROVERS=800 .ci/steps/live-page` plays it. The screenshots and a profile at a phone's width showed three faults:
+
+- Rovers were drawn in the order of their ids, so a missing one could lie under the others and lose its name. It is now drawn last.
+- "799 of 800" took two lines.
+- The map asked for its own size once for each mark, which laid the page out again. Six zooms took 23 layouts and 0.34 s of CPU, and now take 6 and 0.27 s.
+
+The page is 528 kB, takes the gateway 0.09 s, and is fetched every 3 s. It would compress to 54 kB. It is not compressed, since its length could then tell a rover's tally to someone who can put a message on it.
+
 ## Not tested
 
-At 800 rovers the page is 410 kB, which an open browser fetches every 3 s. No test cuts the power under the history, which rests on SQLite's `synchronous = EXTRA`. The phone is Chromium's emulation of one, and no spreadsheet was run.
+No test cuts the power under the history, which rests on SQLite's `synchronous = EXTRA`. The phone is Chromium's emulation of one, and no spreadsheet was run.

@@ -171,18 +171,18 @@ It did not read the firmware's tests, the pages' tests, most unit tests inside `
 
 ### Still weaker
 
-| What | Cure |
-|---|---|
-| A theft just after another change takes four or five runs, where two tests held it to three | Let it go ahead of any change that has not begun |
-| A bare MQTT repeat after a lost gateway state and log ends `unknown`, and a refused correction is judged afresh. Five tests and the season's bare client now send dates. The season's judge also sees no `undated` or `unconfirmed` answer that is not final | The changelog has the step. Keep one client in the season that sends no date |
-| `check` passes a `delivered` that was told before its addressee learned the result, if a run had counted that rover. The storm has orders to all only | Record when a rover learns a result |
-| `check` takes the roster of any run up to the answer, aborted ones too. No verdict tests that, or the rule for an earlier carrier | Take only decided or followed runs, and add both verdicts |
-| The seeded seasons of `tests/epochs` are gone, and a play of `faults/season` cannot be repeated. | Play seeded seasons on a held clock |
-| Nothing crashes at each step of taking an announcement on real files, as `outlook/tests.rs` did | Do so for one change and its rival |
-| `a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_…` and `a_start_while_it_was_shut_out_…` are gone, but a theft that drops a retirement reaches the same state. Played once, such a rover was back in the second run after it came into reach | Restore both with a theft |
-| `an_epoch_that_0_2_0_made_by_hand_gives_up_its_number`, and its twin for 0.3.0, are gone | Restore them, or show that the tests of those releases' take-backs cover them |
-| `a_misled_rover_that_overhears_…` was changed after it failed with a rest, for a cause that is not known | Trace it |
-| Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. | Run `.ci/deep` before a release |
+| What | Cure | State |
+|---|---|---|
+| A theft just after another change takes four or five runs, where two tests held it to three | Let it go ahead of any change that has not begun | A theft behind a change via one station takes three runs. Via two it is a known issue |
+| A bare MQTT repeat after a lost gateway state and log ends `unknown`, and a refused correction is judged afresh. Five tests and the season's bare client now send dates. The season's judge also sees no `undated` or `unconfirmed` answer that is not final | The changelog has the step. Keep one client in the season that sends no date | Left. `test_a_bare_key_counts_once_…` has such a client |
+| `check` passes a `delivered` that was told before its addressee learned the result, if a run had counted that rover. The storm has orders to all only | Record when a rover learns a result | Open |
+| `check` takes the roster of any run up to the answer, aborted ones too. No verdict tests that, or the rule for an earlier carrier | Take only decided or followed runs, and add both verdicts | Open |
+| The seeded seasons of `tests/epochs` are gone, and a play of `faults/season` cannot be repeated. | Play seeded seasons on a held clock | Open |
+| Nothing crashes at each step of taking an announcement on real files, as `outlook/tests.rs` did | Do so for one change and its rival | Restored, as `a_station_that_stops_as_it_takes_a_change_s_rival_…`. A crash can leave it with neither, by design, until the command is repeated |
+| `a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_…` and `a_start_while_it_was_shut_out_…` are gone, but a theft that drops a retirement reaches the same state. Played once, such a rover was back in the second run after it came into reach | Restore both with a theft | Restored, as `a_rover_whose_retirement_a_theft_has_dropped_…`, with and without a fence |
+| `an_epoch_that_0_2_0_made_by_hand_gives_up_its_number`, and its twin for 0.3.0, are gone | Restore them, or show that the tests of those releases' take-backs cover them | Restored, within the two tests of those releases in `succession.rs` |
+| `a_misled_rover_that_overhears_…` was changed after it failed with a rest, for a cause that is not known | Trace it | Traced. A rest keeps the timetable, and the stand-in's channel then refuses a station that is ahead of it, so that overhears nothing. The test does need another timetable |
+| Gossip has 270 seeds in CI, not 820, and its 13 deep model checks have left CI. | Run `.ci/deep` before a release | Left, by choice |
 
 The move of the hiding twins may also take a fourth run. The other rows of the first table that were read are as they say.
 
@@ -197,15 +197,15 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 
 ### Weaker, worst first
 
-These are left. [The others were restored](#restored).
+[Others were restored earlier](#restored).
 
-| What | Has a row | The edit that restores it |
-|---|---|---|
-| **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ |
-| **Three controls of leaks are coarser,** and none shows that the default's kind of fence can fail over 500 runs. `fixed-calls` and `no-noise` act in every open cell | Yes | Find a thin fence that fails, by its `bears`. In `shapes/placer.rs`, name the one fence in the place of `any` |
-| A season's `in-force` allows a run for each relay that fails in mid-run, and any number if the command's station or the whole fleet was struck. `progress` owes nothing while two relays are away | In part | Excuse only a relay that held the change. Work out from the fence's places whom two relays serve |
-| **The live page's first cluster plays the fence of 11 colours.** On the default fence it passed, but its flood then left no relay running and unheard, so the last part timed out | No | Give the flood a scenario of its own |
-| **The coarse model checks no longer strike before the gather.** With it `relays_that_lose_their_disks` passed. One deep case was stopped after 164 s of CPU and 3.9 GB, so the cost to CI is not known | No | In `model/bounds.rs`, add `Gather` to `is_key`, and time `.ci/steps/model-check` |
+| What | Has a row | The edit that restores it | State |
+|---|---|---|---|
+| **Progress excuses what its page does not.** A rover that missed a change is owed nothing for a run, or for seven in a season if the timetable moved. `cluster` gives a relay six, even if it did not move | Yes | State it under Progress. In `player/joined.rs`, use `RUNS_TO_CATCH_UP[1]` only if the two epochs' timetables differ | See the same row below |
+| **Three controls of leaks are coarser,** and none shows that the default's kind of fence can fail over 500 runs. `fixed-calls` and `no-noise` act in every open cell | Yes | Find a thin fence that fails, by its `bears`. In `shapes/placer.rs`, name the one fence in the place of `any` | Restored in part. The default's kind of fence fails over 500 runs with half of its relays down, and `placer.rs` names its fence. The audit's two controls still act in every cell |
+| A season's `in-force` allows a run for each relay that fails in mid-run, and any number if the command's station or the whole fleet was struck. `progress` owes nothing while two relays are away | In part | Excuse only a relay that held the change. Work out from the fence's places whom two relays serve | Open |
+| **The live page's first cluster plays the fence of 11 colours.** On the default fence it passed, but its flood then left no relay running and unheard, so the last part timed out | No | Give the flood a scenario of its own | Restored |
+| **The coarse model checks no longer strike before the gather.** With it `relays_that_lose_their_disks` passed. One deep case was stopped after 164 s of CPU and 3.9 GB, so the cost to CI is not known | No | In `model/bounds.rs`, add `Gather` to `is_key`, and time `.ci/steps/model-check` | Open |
 
 Four more changes have no row, and weaken no rule. `free_relays` lets a move take one more epoch, to pass the vote on. A season's crew keeps old hardware until rival changes are settled.
 `plant-bugs` takes any failed seed of `search --changes` for a catch. The audit's parts of a run are three of the contests and the blobs, since the poll is gone.
@@ -235,18 +235,18 @@ No promise has gained an exception. `check`, `faults verify`, `search --changes`
 
 ### Weaker, worst first
 
-| What | Has a row | The edit that restores it |
-|---|---|---|
-| **The limits on air time leave out the retries.** `the_main_job_fits_its_air_time_…` held all that anyone may transmit to 1.3, 30 and 105 s. Its limits are lower now, but nothing bounds a run with its retries on a slow radio. `second_crossings_cost_no_more_air_…`, which held a second crossing to the time of a save, is gone | No | In `sim/fence.rs`, also assert `timing.air_seconds() + timing.retry_seconds()` against 1.3, 30.0 and 105.0. If that fails, state the longer deadline and pin it |
-| **No twins are known to play a retry,** though posts hear one. `twins.rs` and `reports::twins` do not assert that any is played, and the twins of real daemons have fences that are probably too short for one | No | In `twins.rs`, note `block.layout.is_retry` as `runs_with_retries` does, and assert that some runs have one and some none. Give `slow_algorithm.rs` a fence with `retry_seconds() > 0` |
-| **Progress excuses what its page does not.** The page has lost its sentence on a missed change. With no fence the judges still pass over it, and on a fence they do for a station that was cut off while the runs moved | In part | Remove `lacks_epoch`, or name those two cases under Progress |
-| A season's `in-force` excuses a late theft by any fault from the start of its wait | Yes | In `crew.py`, set `since` for a theft too |
-| Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits |
-| A season's `orders` takes `withdrawn` for any MQTT order to a rover that has left, even one that this rover had confirmed | Not as looser | In `is_true_of`, add `and not any(has_shown_receipt(record, order["to"], it) for it in carriers)` to that case |
-| `console.mjs` no longer checks that every rover has a planned mark, or the words for a planned place. It takes any number of low batteries, where it took one | No | Assert that `.mark.planned` and `.mark.reported` add up to the rovers, and pin the number of `.mark.low.named` |
-| `slow_down` in `epochs/periods.rs` no longer makes the second run end after the period does | No | None as it was, since `in_turn_with` has gone. Give `ahead_of` a case whose run starts before the period does |
-| `a_theft_takes_three_runs_though_…` checks that the thief has no result, and no longer the sum | Not as looser | Assert that run 5 has the same `sum` as run 4, less 8 |
-| `a_relay_s_disk_shows_no_tally_…` leaves out one byte against the twin with no rover | Yes | None, while recovery after a night needs that byte |
+| What | Has a row | The edit that restores it | State |
+|---|---|---|---|
+| **The limits on air time leave out the retries.** `the_main_job_fits_its_air_time_…` held all that anyone may transmit to 1.3, 30 and 105 s. Its limits are lower now, but nothing bounds a run with its retries on a slow radio. `second_crossings_cost_no_more_air_…`, which held a second crossing to the time of a save, is gone | No | In `sim/fence.rs`, also assert `timing.air_seconds() + timing.retry_seconds()` against 1.3, 30.0 and 105.0. If that fails, state the longer deadline and pin it | Restored: the retries are held to 60% of the limit on air |
+| **No twins are known to play a retry,** though posts hear one. `twins.rs` and `reports::twins` do not assert that any is played, and the twins of real daemons have fences that are probably too short for one | No | In `twins.rs`, note `block.layout.is_retry` as `runs_with_retries` does, and assert that some runs have one and some none. Give `slow_algorithm.rs` a fence with `retry_seconds() > 0` | Restored in `twins.rs` |
+| **Progress excuses what its page does not.** The page has lost its sentence on a missed change. With no fence the judges still pass over it, and on a fence they do for a station that was cut off while the runs moved | In part | Remove `lacks_epoch`, or name those two cases under Progress | Narrowed: a cut on a fence excuses no missed change |
+| A season's `in-force` excuses a late theft by any fault from the start of its wait | Yes | In `crew.py`, set `since` for a theft too | Restored |
+| Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits | Open |
+| A season's `orders` takes `withdrawn` for any MQTT order to a rover that has left, even one that this rover had confirmed | Not as looser | In `is_true_of`, add `and not any(has_shown_receipt(record, order["to"], it) for it in carriers)` to that case | Restored |
+| `console.mjs` no longer checks that every rover has a planned mark, or the words for a planned place. It takes any number of low batteries, where it took one | No | Assert that `.mark.planned` and `.mark.reported` add up to the rovers, and pin the number of `.mark.low.named` | Restored. A unit test has the words |
+| `slow_down` in `epochs/periods.rs` no longer makes the second run end after the period does | No | None as it was, since `in_turn_with` has gone. Give `ahead_of` a case whose run starts before the period does | Restored: `a_calendar_moves_just_until_…` compares `ahead_of` with a plain search |
+| `a_theft_takes_three_runs_though_…` checks that the thief has no result, and no longer the sum | Not as looser | Assert that run 5 has the same `sum` as run 4, less 8 | Restored. The sum is pinned, since a replaced rover sits out run 4 |
+| `a_relay_s_disk_shows_no_tally_…` leaves out one byte against the twin with no rover | Yes | None, while recovery after a night needs that byte | Left |
 
 These have no row, and weaken no rule:
 
@@ -274,12 +274,12 @@ It found no flaw in the SIV of the fence's frames, and no reuse of a nonce or a 
 
 A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and ran nothing. No judge gained an excuse, and the coordinator's is as strict as before. These are weaker:
 
-| What | The edit that restores it |
-|---|---|
-| A station's stacks may grow by 264 KiB unnoticed, and any unnamed mapping after a guard page counts as one | Also bound their growth in the second half, to one more stack |
-| `do_not_undo_that_run` no longer finds its planted bug | Trace why, and mend its history |
-| "An empty disk for a new one" removes two guards at once | Plant each alone, with a test for each |
-| In `stations_that_disagree_…`, a doubted listener is wholly mute less often | Draw that case as often as before |
+| What | The edit that restores it | State |
+|---|---|---|
+| A station's stacks may grow by 264 KiB unnoticed, and any unnamed mapping after a guard page counts as one | Also bound their growth in the second half, to one more stack | Restored: 64 KiB. With no cache of stacks they stayed between 212 and 220 KiB |
+| `do_not_undo_that_run` no longer finds its planted bug | Trace why, and mend its history | Restored. With 11 or 16 of 47 relays behind, the run still committed on the newest snapshot, so the history now has 20 |
+| "An empty disk for a new one" removes two guards at once | Plant each alone, with a test for each | Restored. `relays_that_have_lost_a_run_…` finds each |
+| In `stations_that_disagree_…`, a doubted listener is wholly mute less often | Draw that case as often as before | Restored |
 
 ## The last changes
 
@@ -292,3 +292,9 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `orders` | Restored. It also takes the earliest withdrawal, where it took the first line |
 | A season's crew | It repeats a command that had waited and is then refused as silent, since that may have signed. A move with nothing left to do no longer sets it back to that move's scenario |
 | `known_issue_an_image_of_a_whole_disk_from_a_wrong_time_…` | It is a plain test. It takes an abort as erased once the node says so, since the daemon does the erasing and the simulator's host does not. Its twin, which recovers first, now has a clock that passed its proof, or it would no longer reach the erasure at a gap. That clock with no recovery is a new known issue |
+| Three tests of slow algorithms with no fence | The stalled station takes a virtual clock for a real one, so no load makes a plan late. A wait for the algorithm still fails them: they hung when that wait had no end. The channel now sits out a bounded wait, so the compiler holds that bound under the plans' lead of 2 s |
+| Python's `until`, and three calls in `test_reports.py` | A wait fails after 150 s and 100 tries, since a try may play a run. Those limits only end a test that would hang |
+| The live page's stop of the launcher | The signal is repeated until the page shows it. The one hang came as the test's shell exited, which wakes stopped processes. That cause was not reproduced |
+| `a_guard_between_two_floors_tells_its_battery_level` | Stricter, with four distances. [Three of them failed](bugs/joining-guards-were-called-down.md#one-level-still-never-came) |
+| `a_receipt_and_a_withdrawal_change_nothing_…` | It was the only new test of twins with no control, and has one |
+| `a_channel_that_is_restarted_between_…`, `nor_does_one_whose_withdrawal_only_…` | Each is a case of the test before it, with the same assertions |

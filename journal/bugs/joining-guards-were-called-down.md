@@ -9,3 +9,9 @@
 **Tests.** `a_guard_between_two_floors_is_named_as_down_only_if_it_is` and `a_guard_between_two_floors_tells_its_battery_level`. Both failed before the fix.
 
 **Cost.** None. The gather had a place for each relay already.
+
+## One level still never came
+
+The test of levels had broken and healed under unrelated changes, so it was played at other distances. On the reference radio, with floors 7, 9 and 13 km apart, one guard told no level in 32 runs. At 8 km, which the test had, all did.
+
+A relay passed on a level as it does a rover's row: only if it had heard that from further out than itself. A level now passes outward too, as word of a relay does. That rule hides where a rover is, and a relay's place is public.
