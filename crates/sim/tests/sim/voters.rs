@@ -79,13 +79,13 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
         let (mut sim, relays) = fence();
         let image = |&id: &StationId| (sim[id].store.clone(), sim[id].link_estimates.clone());
         let images = Vec::from_iter(relays.iter().map(image));
-        let (keepers, others) = relays.split_at(2);
+        let ((keepers, others), blank) = (relays.split_at(2), Default::default());
         shift(&mut sim, 0..1);
         add(&mut sim, 0, 5);
         assert_eq!(census(&mut sim), Some([1, 1_005]));
         each(&mut sim, keepers, Sim::cut_power);
         for (&id, image) in others.iter().zip(&images[2..]) {
-            let (store, notes) = (!is_emptied).then(|| image.clone()).unwrap_or_default();
+            let (store, notes) = if is_emptied { &blank } else { image }.clone();
             sim.crash(id);
             // Its last vote is noted beside its link estimates.
             (!keeps_notes).then(|| sim[id].link_estimates = notes);
