@@ -46,7 +46,8 @@ impl Fleet {
     }
 
     /// Returns the crew's steps, once `built.csv` is in force.
-    fn take_survey(&self) -> String {
+    fn take_survey(&self, rows: String) -> String {
+        self.write("built.csv", &format!("id,x_m,y_m\n{rows}"));
         let change = self.change("move fleet --built built.csv");
         let next_run = self.status(0)["last_run"].as_u64().unwrap() + 1;
         self.play(next_run..=change["first_run"].as_u64().unwrap());
@@ -181,11 +182,7 @@ fn a_second_survey_still_asks_for_the_moves_of_the_first() {
         let strays = listeners.clone().skip(4).take(count);
         let rows = strays
             .map(|(id, it): (u16, _)| format!("{id},{},{}\n", it.place.x_m, it.place.y_m + off_m));
-        fleet.dir.write(
-            "built.csv",
-            &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
-        );
-        fleet.take_survey()
+        fleet.take_survey(rows.collect())
     };
     assert!(survey(4, 260.0).contains("Move 4"));
     let second = survey(1, 0.0);
@@ -202,11 +199,7 @@ fn surveys_add_up_and_the_crew_is_asked_for_each_relay_that_none_has_listed() {
     let survey = |listed: std::ops::Range<usize>| {
         let rows = (relays[listed].iter())
             .map(|it| format!("{},{},{}\n", it.id, it.place().x_m + 1.0, it.place().y_m));
-        fleet.dir.write(
-            "built.csv",
-            &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
-        );
-        fleet.take_survey()
+        fleet.take_survey(rows.collect())
     };
     assert!(survey(3..relays.len()).contains("Survey 3 relays"));
     let last = format!(

@@ -13,24 +13,18 @@ fn resend(unanswered: Run) -> Input {
 
 #[test]
 fn a_resend_that_goes_with_its_log_before_its_first_run_is_lost() {
-    let mut fleet = Fleet::new();
-    fleet.play(1);
-    let receipt = fleet.offer(resend(1)).unwrap().receipt;
-    fleet.wipe(Lost);
-    assert_eq!(fleet.play(2), 100);
-    assert_eq!(fleet.fate(&receipt), Fate::Lost { run: 3 });
-}
-
-#[test]
-fn so_is_one_whose_station_restarted_in_between() {
-    let mut fleet = Fleet::new();
-    fleet.play(1);
-    let mut receipt = fleet.offer(resend(1)).unwrap().receipt;
-    fleet.restart(X);
-    fleet.track(&mut receipt);
-    fleet.wipe(Lost);
-    assert_eq!(fleet.play(2), 100);
-    assert_eq!(fleet.fate(&receipt), Fate::Lost { run: 3 });
+    for restarts in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.play(1);
+        let mut receipt = fleet.offer(resend(1)).unwrap().receipt;
+        if restarts {
+            fleet.restart(X);
+            fleet.track(&mut receipt);
+        }
+        fleet.wipe(Lost);
+        assert_eq!(fleet.play(2), 100);
+        assert_eq!(fleet.fate(&receipt), Fate::Lost { run: 3 });
+    }
 }
 
 #[test]

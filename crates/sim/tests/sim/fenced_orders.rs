@@ -1,6 +1,6 @@
 //! Orders and missed results on a small fence, among rovers that come and go.
 
-use quiet_mesh_core::{Catalog, MemoryStore, OrderFate};
+use quiet_mesh_core::{Catalog, MemoryStore};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::{Sim, player};
 
@@ -42,10 +42,7 @@ fn an_order_of_a_rover_that_misses_every_second_run_is_carried() {
     });
     assert!(is_carried);
     (0..10).for_each(|_| _ = sim.play_run(&mut ()));
-    assert!(matches!(
-        fate(&sim, 3, "a"),
-        Some(OrderFate::Delivered { .. })
-    ));
+    assert_delivered(&sim, 3, "a");
 }
 
 #[test]
@@ -55,10 +52,7 @@ fn a_sender_that_has_missed_one_run_commits_the_next() {
         sim.order(3, order(key, Some(0), 20)).unwrap();
         play_without(&mut sim, 3..4);
         (0..3).for_each(|_| _ = play(&mut sim));
-        assert!(matches!(
-            fate(&sim, 3, key),
-            Some(OrderFate::Delivered { .. })
-        ));
+        assert_delivered(&sim, 3, key);
     }
 }
 
@@ -74,10 +68,7 @@ fn a_sender_that_stays_excluded_does_not_block_its_cell() {
         let run = sim.play_run(&mut ());
         assert_eq!(committed(&sim, 0, run).unwrap().excluded, [7]);
     }
-    assert!(matches!(
-        fate(&sim, 0, "b"),
-        Some(OrderFate::Delivered { .. })
-    ));
+    assert_delivered(&sim, 0, "b");
 }
 
 #[test]

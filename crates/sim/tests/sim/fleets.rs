@@ -85,6 +85,13 @@ pub fn fate(sim: &Sim, id: StationId, key: &str) -> Option<OrderFate> {
     sim.node(id).unwrap().order_fate(OrderId::of_key(key))
 }
 
+#[track_caller]
+pub fn assert_delivered(sim: &Sim, id: StationId, key: &str) {
+    let told = fate(sim, id, key);
+    let is_delivered = matches!(told, Some(OrderFate::Delivered { .. }));
+    assert!(is_delivered, "{told:?}");
+}
+
 pub fn delivered(run: Run, unconfirmed: u16) -> Option<OrderFate> {
     Some(OrderFate::Delivered { run, unconfirmed })
 }

@@ -611,10 +611,7 @@ fn a_sender_that_hears_nobody_does_not_keep_the_room() {
     (0..2).for_each(|_| _ = sim.play_run(&mut ()));
     sim.order(0, order("short", Some(1), 5)).unwrap();
     (0..16).for_each(|_| _ = sim.play_run(&mut ()));
-    assert!(matches!(
-        fate(&sim, 0, "short"),
-        Some(OrderFate::Delivered { .. })
-    ));
+    assert_delivered(&sim, 0, "short");
 }
 
 #[test]

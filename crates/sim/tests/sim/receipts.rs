@@ -31,11 +31,7 @@ fn an_order_reaches_a_rover_that_is_there_for_one_run_at_a_time() {
                 stay_away(&mut sim, away);
                 play(&mut sim);
             }
-            let told = fate(&sim, 0, "a");
-            assert!(
-                matches!(told, Some(OrderFate::Delivered { .. })),
-                "{told:?}"
-            );
+            assert_delivered(&sim, 0, "a");
         }
     }
 }
@@ -205,11 +201,7 @@ fn rovers_that_take_turns_confirm_an_order_to_all() {
                 sim.play_run(&mut ());
                 assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
             }
-            let told = fate(&sim, 0, "a");
-            assert!(
-                matches!(told, Some(OrderFate::Delivered { .. })),
-                "{told:?}"
-            );
+            assert_delivered(&sim, 0, "a");
         }
     }
 }
