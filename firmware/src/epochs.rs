@@ -93,7 +93,8 @@ impl Papers {
     }
 
     pub fn common_text(self) -> Vec<u8> {
-        self.charter.common_text(&self.announcement)
+        self.charter
+            .common_text(&self.announcement, &self.table_history)
     }
 
     pub fn fleet(self, id: StationId, catalog: &Catalog) -> Result<Arc<Fleet>, Error> {

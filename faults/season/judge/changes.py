@@ -52,7 +52,9 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
 def judge_start(record: Record, change: Line, since: float, verdict: Verdict) -> None:
     """It is late only if the station that was given it could not pass it on, or a run that had to failed."""
     first_run, via = change["first_run"], id_of(change["via"])
-    late = [it for it in record.epochs if first_run <= it < change["began"]]
+    # Only a run of its parent can commit it, and the parent answers for its own start.
+    parent = max((it["began"] for it in record.changes if it["epoch"] < change["epoch"]), default=0)
+    late = [it for it in record.epochs if max(first_run, parent + 1) <= it < change["began"]]
     # A relay that fails in mid-run may have been the one to pass it on.
     faults = (it for it in record.faults if it.get("machine") in record.relays)
     lost = {it["at"] // 1 for it in faults if since <= it["at"] < change["began"] and it["at"] % 1}

@@ -86,9 +86,9 @@ pub struct Outfit {
 impl Charter {
     /// What announcements are [abridged](crate::abridge) by while its epoch is in force, which has this
     /// `announcement` unless it went by hand.
-    pub fn common_text(&self, announcement: &[u8]) -> Vec<u8> {
+    pub fn common_text(&self, announcement: &[u8], history: &TableHistory) -> Vec<u8> {
         match announcement {
-            [] => postcard::to_allocvec(self).expect("plain data"),
+            [] => postcard::to_allocvec(&(self, history)).expect("plain data"),
             _ => announcement.into(),
         }
     }

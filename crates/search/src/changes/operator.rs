@@ -62,7 +62,7 @@ impl Operator {
             fleet: fleet.clone(),
             shift_ns: 0,
             announcement: Vec::new(),
-            common_text: charter.common_text(&[]),
+            common_text: charter.common_text(&[], &Default::default()),
             ancestors: Ancestors::default(),
             readers,
             leaves: (0..memberships.len() as StationId).map(Some).collect(),

@@ -139,6 +139,20 @@ fn a_command_is_named_and_committed_only_by_a_quorum_that_it_keeps() {
 }
 
 #[test]
+fn no_relay_that_has_missed_its_announcement_makes_a_change_late() {
+    for away in short_fence().1 {
+        let (mut world, relays, _) = short_fence();
+        world.medium.set_cuts(&[vec![away]]);
+        let via = relays[relays.len() / 2 + usize::from(relays[relays.len() / 2] == away)];
+        hand_over(&mut world, via, Change::Nothing, 0, true);
+        world.play_period(|_| {});
+        world.medium.set_cuts(&[]);
+        world.play_period(|_| {});
+        assert!(last_commit(&world, via).command.is_some(), "relay {away}");
+    }
+}
+
+#[test]
 fn a_change_that_only_one_relay_knows_to_be_committed_outlasts_a_theft_that_comes_next() {
     let (mut world, relays, _) = short_fence();
     let (&witness, others) = relays.split_last().unwrap();

@@ -109,6 +109,7 @@ impl Identity {
 
     /// What announcements are abridged by during this epoch.
     pub fn common_text(&self) -> Result<Vec<u8>> {
-        Ok((self.card.roster.charter()).common_text(&self.announcement()?))
+        Ok((self.card.roster.charter())
+            .common_text(&self.announcement()?, &self.card.roster.table_history))
     }
 }

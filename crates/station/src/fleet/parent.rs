@@ -224,7 +224,10 @@ impl Parent {
     pub fn abridged(&self, whole: &[u8]) -> Vec<u8> {
         abridge(
             whole,
-            &self.roster.charter().common_text(&self.announcement),
+            &self
+                .roster
+                .charter()
+                .common_text(&self.announcement, &self.roster.table_history),
         )
     }
 

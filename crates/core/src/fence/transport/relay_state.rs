@@ -253,10 +253,10 @@ impl Drafter for RelayState {
             states: &Vec::from_iter(self.states.iter().map(Vec::as_slice)),
             relays_down: &down,
         };
-        // The entries speak of the root's announcement.
+        // The entries speak of the root's announcement, or of any if it has none.
         let command = self
             .command
-            .filter(|it| it.0 == self.announcement)
+            .filter(|it| [0, it.0].contains(&self.announcement))
             .map(|it| it.1);
         let holders = BTreeSet::from_iter(
             entries

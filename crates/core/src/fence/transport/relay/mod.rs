@@ -234,10 +234,12 @@ impl Relay {
             VoterEntries => {
                 if let Some(entry) = self.entry.filter(|_| self.naming.outcome().is_some()) {
                     assert!(!context.is_barred, "it may have entered under another list");
-                    self.entries.sign(
-                        context,
-                        entry << 1 | u64::from(self.is_holder() && !self.lacks_keys),
-                    );
+                    // A root that has missed the announcement must not hold up its commit.
+                    let root_lacks = self
+                        .acceptors_holdings()
+                        .is_some_and(|it| it.announcement == 0);
+                    let holds = self.is_holder() || root_lacks && self.announcement != 0;
+                    (self.entries).sign(context, entry << 1 | u64::from(holds && !self.lacks_keys));
                 }
             }
             Gather if is_again && self.scheduler.retries => self.gathering.recall(route),
