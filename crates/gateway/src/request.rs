@@ -307,7 +307,8 @@ impl Request {
             // This gateway's own sendings came after its arrival.
             (mended.since, mended.undated_at, mended.delivery) = (Some(arrival), None, None);
             mended.first.since = repeat.first.since;
-            if self.reading().is_some() && self.is_over {
+            // Later readings have not waited for one that was sent.
+            if self.reading().is_some() && (self.is_over || !self.is_unsent()) {
                 mended.first.date.clone_from(&repeat.first.date);
             }
             mended.heed_sender();

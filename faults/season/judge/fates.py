@@ -78,6 +78,8 @@ def may_predate(record: Record, correction: Line, answer: Line, season: float) -
         "machine"
     ]
     runs = (run for run, it in record.commits.items() if machine in it)
+    images = (it for it in record.faults if it["kind"] == "image" and it["machine"] == machine)
+    season = max([season, *(it["until"] for it in images if it["at"] <= correction["at"])])
     return not any(season <= it <= correction["at"] - 1 for it in runs) or lacks_notes(
         record, correction, answer
     )

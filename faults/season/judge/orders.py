@@ -4,7 +4,7 @@ import math
 
 from ...log import Line
 from ...verdict import Verdict
-from ..record import STORE_LOSSES, Record
+from ..record import BY_BROKER, STORE_LOSSES, Record
 
 
 def judge_orders(record: Record, verdict: Verdict) -> None:
@@ -46,7 +46,7 @@ def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -
         case "withdrawn":
             # A gateway withdraws its orders to a rover that has left the fleet.
             is_asked = any(it["key"] == order["key"] for it in record.of_type["withdrawing"])
-            return is_asked or (is_gone and order["way"] == "mqtt" and not has_receipt)
+            return is_asked or (is_gone and order["way"] in BY_BROKER and not has_receipt)
         case "expired":
             return answer["at"] >= last_run and (has_lost_it or not has_receipt)
         case "refused":

@@ -77,7 +77,7 @@ pub(crate) fn check(
     let has_just_left =
         endpoints[id].boot.is_some() && !endpoints[id].tries.was_refused(&hello.fleet);
     let is_changing = is_other && may_wait && (has_just_left || playing.expects_return);
-    if is_other && !outnumbers(&hello.fleet, playing, endpoints) {
+    if is_other && !outnumbers(hello, playing, endpoints) {
         if is_changing {
             // Its epoch may skip run numbers, which takes the word of most stations.
             endpoints[id].latest = Some(hello.latest);
@@ -171,7 +171,9 @@ fn known_to_most(endpoints: &Endpoints, is_deserted: bool) -> Time {
 /// nor the retired rovers of an earlier epoch can keep a fleet off the channel. The two cannot take turns. Within
 /// one line of announced epochs the relays decide, since rovers follow them. Otherwise rovers do, if
 /// there are two, since an epoch by hand can leave all of a fence behind, but keeps a quorum of them.
-fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
+/// An earlier epoch must also have more stations, or two retired rovers would take a fence's air at night.
+fn outnumbers<'a>(hello: &'a Hello, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
+    let rival = &hello.fleet;
     let wants = |endpoint: &'a Endpoint| match &endpoint.wish {
         _ if endpoint.has_runs() => playing.fleet,
         Some((fleet, at)) if endpoint.tries.stand_by(*at) => Some(fleet),
@@ -194,7 +196,10 @@ fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a E
             (Some(rovers).filter(|&it| it > 1), all().count()),
         )
     };
-    support(Some(rival)) > support(playing.fleet)
+    let is_later = |it: &Endpoint| it.has_runs() && it.hardware.epoch > hello.hardware.epoch;
+    let is_stale = !relays_decide && endpoints.iter().any(is_later);
+    let [new, old] = [Some(rival), playing.fleet].map(support);
+    new > old && (!is_stale || new.1.1 > old.1.1)
 }
 
 /// Whether the channel's arithmetic and memory hold for this timing.
