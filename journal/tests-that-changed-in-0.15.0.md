@@ -298,3 +298,5 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | `a_guard_between_two_floors_tells_its_battery_level` | Stricter, with four distances. [Three of them failed](bugs/joining-guards-were-called-down.md#one-level-still-never-came) |
 | `a_receipt_and_a_withdrawal_change_nothing_…` | It was the only new test of twins with no control, and has one |
 | `a_channel_that_is_restarted_between_…`, `nor_does_one_whose_withdrawal_only_…` | Each is a case of the test before it, with the same assertions |
+| A season's `in-force`, again | A run counts as late only from the one after its parent's first commit. No earlier run could have had the change, and the parent answers for its own lateness. Before, one late change was held against the theft behind it too |
+| A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
