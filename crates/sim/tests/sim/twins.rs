@@ -184,6 +184,8 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
     let mut along = relays.clone();
     along.sort_by_key(|&id| scenario.stations[usize::from(id)].place.x_m as i64);
     let mut images = Vec::from_iter(relays.iter().map(|&id| sim[id].clone()));
+    let is_offer = |it: &u64| timing.block(*it).kind == PhaseKind::Offers;
+    let offers = Vec::from_iter((0..timing.blocks_per_run()).filter(is_offer));
     for run in 0..12 {
         if rng.random_bool(0.05) {
             let (old, roles) = (sim.fleet().clone(), sim.fleet().roles().to_vec());
@@ -195,10 +197,10 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
                 .chain(relays.iter().copied())
                 .for_each(|id| sim.succeed(id).unwrap());
         }
-        let (share, is_old) = (
-            *[0.0, 0.0, 0.0, 0.1, 0.7, 1.0].choose(rng).unwrap(),
-            rng.random_bool(0.3),
-        );
+        // One fault a run, or nearly every run would have a retry in both twins.
+        let fault = if run == 3 { 0 } else { rng.random_range(0..10) };
+        let share = [0.1, 0.7, 1.0][rng.random_range(0..3)] * f64::from(fault == 0);
+        let is_old = rng.random_bool(0.3);
         for (&id, image) in relays.iter().zip(&mut images) {
             if rng.random_bool(share) {
                 let old = is_old.then(|| (image.store.clone(), image.link_estimates.clone()));
@@ -218,21 +220,21 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
                 false => sim.crash(id),
             }
         }
-        let loss = *[0.0, 0.1, 0.1, 0.5, 0.7].choose(rng).unwrap();
-        impair(&mut sim, &scenario, |_, _| loss);
-        let side = along[..rng.random_range(0..along.len())].to_vec();
-        let struck = &centre[..*[0, 0, 0, 1, 3, 7].choose(rng).unwrap()];
-        let [strike, cut, heal] = [1, 3, 1].map(|rarity| {
-            rng.random_range(0..rarity * timing.blocks_per_run())
-                .saturating_sub(8)
-        });
+        impair(
+            &mut sim,
+            &scenario,
+            |_, _| if fault == 1 { 0.6 } else { 0.1 },
+        );
+        let side = vec![along[..along.len() * rng.random_range(3..8) / 10].to_vec()];
+        let struck = &centre[..rng.random_range(1..8) * usize::from((2..4).contains(&fault))];
+        // Faults begin with the run, or about an offer. A cut often heals before the spread.
+        let near_offer = offers.choose(rng).unwrap() + rng.random_range(0..3) - 1;
+        let from = near_offer * rng.random_range(0..2);
+        let until = near_offer + [1, 2, 99][rng.random_range(0..3)];
         for block in 0..timing.blocks_per_run() {
-            (struck.iter().filter(|_| block == strike)).for_each(|&id| sim.crash(id));
-            let is_cut = block >= cut / 4
-                && cut < timing.blocks_per_run()
-                && (heal % 2 == 0 || block < heal);
-            sim.medium()
-                .set_cuts(&Vec::from_iter(is_cut.then(|| side.clone())));
+            (struck.iter().filter(|_| block == from)).for_each(|&id| sim.crash(id));
+            let is_cut = (4..8).contains(&fault) && (from..until).contains(&block);
+            sim.medium().set_cuts(&side[..usize::from(is_cut)]);
             sim.step(&mut record);
         }
         let has_committed = |&&id: &&_| sim[id].node.last_commit().is_some_and(|it| it.run == run);
