@@ -46,8 +46,8 @@ The second launch first followed the locks, for a new proposer alone. But two th
 No such test exists for the rows, since it would follow the rovers. So the quick gather keeps time for all of them at one end.
 
 **One request leaked.** Relays with lost disks asked too, to give a rover's snapshot more time. A rover ends that state, so twin fleets showed whether any was on. It is gone, and the recovery needs no retry.
-**Another still does.** A relay that is newer than the acceptors shows that some run has had a proposal, and in a recovery that follows from a rover. With most disks lost and then a few central relays down, three of four pairs of twins differed.
-Locks that fail do the same, since a report needs none. The cure that we see, and have not built, is to ask when a relay's last text was not the acceptors' last, whatever kind each was.
+**Another did.** A relay that is newer than the acceptors shows that some run has had a proposal, and in a recovery that follows from a rover. With most disks lost and then a few central relays down, three of four pairs of twins differed.
+Locks that fail do the same, since a report needs none. [The cure](who-asks-for-a-retry.md) asks by whose text each relay had last, whatever its kind.
 
 **Calm runs still retry now and then.** Lost frames silenced four listeners in 3 runs of 120, which passed for a flood. Four must now stand together, and 1 of 128 retried. That one was not traced.
 On LoRa 6 of 24 did, since the fence's end lacked the text, and mostly only a guard there. With 10,000 rovers 2 of 4 did, before that mend.

@@ -237,8 +237,7 @@ No promise has gained an exception. `check`, `faults verify`, `search --changes`
 
 | What | Has a row | The edit that restores it | State |
 |---|---|---|---|
-| **The limits on air time leave out the retries.** `the_main_job_fits_its_air_time_…` held all that anyone may transmit to 1.3, 30 and 105 s. Its limits are lower now, but nothing bounds a run with its retries on a slow radio. `second_crossings_cost_no_more_air_…`, which held a second crossing to the time of a save, is gone | No | In `sim/fence.rs`, also assert `timing.air_seconds() + timing.retry_seconds()` against 1.3, 30.0 and 105.0. If that fails, state the longer deadline and pin it | Restored: the retries are held to 60% of the limit on air |
-| **No twins are known to play a retry,** though posts hear one. `twins.rs` and `reports::twins` do not assert that any is played, and the twins of real daemons have fences that are probably too short for one | No | In `twins.rs`, note `block.layout.is_retry` as `runs_with_retries` does, and assert that some runs have one and some none. Give `slow_algorithm.rs` a fence with `retry_seconds() > 0` | Restored in `twins.rs` |
+| The twins of real daemons play no retry, since their fences are too short for one. Those of `twins.rs` do | No | Give `slow_algorithm.rs` a fence with `retry_seconds() > 0`, which takes about 40 daemons |
 | **Progress excuses what its page does not.** The page has lost its sentence on a missed change. With no fence the judges still pass over it, and on a fence they do for a station that was cut off while the runs moved | In part | Remove `lacks_epoch`, or name those two cases under Progress | Narrowed: a cut on a fence excuses no missed change |
 | A season's `in-force` excuses a late theft by any fault from the start of its wait | Yes | In `crew.py`, set `since` for a theft too | Restored |
 | Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits | Open |
@@ -263,8 +262,8 @@ None of these was played.
 | What | Cure |
 |---|---|
 | **A retry can show that an epoch has begun.** A standby carrier gives the node its seniority, and not the proposal that it held. If that station is an acceptor, every relay asks for the gather's retry in the next run | Mended since: `Handback` has the replica too. `no_retry_follows_a_run_that_a_standby_…` plays it, with a control |
-| **In a stall for lost disks, or just after an upgrade, a rover can bear on a retry.** It decides whether there is a proposal or a report. Only a proposal needs the locks, or leaves an acceptor behind that misses it. Each case needs one more fault | None is known |
-| A report lists each relay that is down, so with hundreds down and few rovers it outgrows its padding. Its pieces, which `is_short` counts, then depend on the rovers that were heard | Cut that list to a fixed room, and assert the pieces |
+| **In a stall for lost disks, or just after an upgrade, a rover can bear on a retry.** It decides whether there is a proposal or a report. Only a proposal needs the locks, or leaves an acceptor behind that misses it. Each case needs one more fault | [Mended since](who-asks-for-a-retry.md) |
+| A report lists each relay that is down, so with hundreds down and few rovers it outgrows its padding. Its pieces, which `is_short` counts, then depend on the rovers that were heard | Mended since: `longest_text` has room for every id, and `hold_draft` asserts a report's pieces |
 | `identity/records/progress` is emptied before each write. A power cut there turns delivered records back to `waiting`, and can raise a false alarm of lost records | Mended since: another file is written and renamed, and a lost one raises no alarm |
 | Base camp's answers are not signed on the air, and a report does not prove its sender. A rover that lies can forge either | It is outside the threat model, which `docs/reports.md` should say |
 
@@ -300,3 +299,4 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | `a_channel_that_is_restarted_between_…`, `nor_does_one_whose_withdrawal_only_…` | Each is a case of the test before it, with the same assertions |
 | A season's `in-force`, again | A run counts as late only from the one after its parent's first commit. No earlier run could have had the change, and the parent answers for its own lateness. Before, one late change was held against the theft behind it too |
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
+| `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |

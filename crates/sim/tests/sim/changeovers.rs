@@ -26,10 +26,11 @@ fn in_a_new_epoch(camp: usize, algorithms: &str) -> Sim {
     sim
 }
 
-fn change_over(sim: &mut Sim, algorithm: Arc<dyn Algorithm>) {
+pub fn change_over(sim: &mut Sim, algorithm: Arc<dyn Algorithm>) {
     let (old, roles) = (sim.fleet(), sim.fleet().roles().to_vec());
     let (class, layout) = (old.class().clone(), old.fence().unwrap().clone());
-    sim.begin_epoch(Fleet::fenced(class, 1, roles, algorithm, layout).unwrap());
+    let epoch = old.epoch() + 1;
+    sim.begin_epoch(Fleet::fenced(class, epoch, roles, algorithm, layout).unwrap());
     rovers(sim).for_each(|id| sim.succeed(id).unwrap());
 }
 

@@ -93,21 +93,18 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
         ..class.clone()
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
-    for (radio, air_s) in [
-        ("reference", 0.75),
-        ("802.15.4", 20.0),
-        ("sx1262-sf5", 65.0),
+    for (radio, air_s, with_retries_s) in [
+        ("reference", 0.75, 1.3),
+        ("802.15.4", 20.0, 30.0),
+        ("sx1262-sf5", 65.0, 105.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();
         let timing = Timing::of(&class);
-        assert!(
-            timing.air_seconds() <= air_s,
-            "{radio}: {}",
-            timing.air_seconds()
-        );
-        let silent_s = timing.deadline_seconds() - timing.air_seconds() - timing.retry_seconds();
-        assert!((silent_s - 3.0).abs() < 1e-9 && timing.retry_seconds() <= air_s * 0.6);
+        let (air, retries) = (timing.air_seconds(), timing.retry_seconds());
+        assert!(air <= air_s && retries <= air_s * 0.6, "{radio}: {air}");
+        assert!(air + retries <= with_retries_s, "{radio}: {retries}");
+        assert!((timing.deadline_seconds() - air - retries - 3.0).abs() < 1e-9);
     }
 }
 

@@ -4,13 +4,14 @@
 use std::collections::BTreeSet;
 
 use quiet_mesh_core::chain::Epoch;
-use quiet_mesh_core::{Catalog, Fleet, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
+use quiet_mesh_core::{Catalog, Input, MemoryStore, PhaseKind, Plan, Run, StationId};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Disk, Power, Probe, Sim, player};
 use rand::prelude::*;
 
 use crate::announcements::noise;
+use crate::changeovers::change_over;
 use crate::fence::{canyon, relays};
 use crate::fleets::{order, resolve};
 use crate::roots::{central, impair};
@@ -161,10 +162,8 @@ fn they_would_not_if_rovers_took_the_relays_frames() {
 
 /// Plays the relays' faults of a `seed`, in which many runs commit only by a rover's snapshot or entry.
 fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
-    let (mut scenario, rng) = (
-        canyon(ROVERS.into(), 4_000.0, 1),
-        &mut SmallRng::seed_from_u64(seed),
-    );
+    let mut scenario = canyon(ROVERS.into(), 4_000.0, 1);
+    let rng = &mut SmallRng::seed_from_u64(seed);
     let algorithm = resolve(Catalog::default(), "census orders");
     scenario.class.reports = 32 * usize::from(seed % 4 == 3);
     scenario.class.fit(&*algorithm);
@@ -176,11 +175,8 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
     }
     setup.fleet = setup.fleet.in_epoch(link);
     let (mut sim, mut record) = (Sim::new(&setup), Record::default());
-    let (relays, centre, timing) = (
-        relays(&scenario),
-        central(&scenario),
-        sim.fleet().timing().clone(),
-    );
+    let (relays, centre) = (relays(&scenario), central(&scenario));
+    let timing = sim.fleet().timing().clone();
     let mut along = relays.clone();
     along.sort_by_key(|&id| scenario.stations[usize::from(id)].place.x_m as i64);
     let mut images = Vec::from_iter(relays.iter().map(|&id| sim[id].clone()));
@@ -188,14 +184,7 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
     let offers = Vec::from_iter((0..timing.blocks_per_run()).filter(is_offer));
     for run in 0..12 {
         if rng.random_bool(0.05) {
-            let (old, roles) = (sim.fleet().clone(), sim.fleet().roles().to_vec());
-            let (class, layout) = (old.class().clone(), old.fence().unwrap().clone());
-            sim.begin_epoch(
-                Fleet::fenced(class, old.epoch() + 1, roles, algorithm.clone(), layout).unwrap(),
-            );
-            (0..ROVERS)
-                .chain(relays.iter().copied())
-                .for_each(|id| sim.succeed(id).unwrap());
+            change_over(&mut sim, algorithm.clone());
         }
         // One fault a run, or nearly every run would have a retry in both twins.
         let fault = if run == 3 { 0 } else { rng.random_range(0..10) };
@@ -225,7 +214,7 @@ fn recover(seed: u64, step: StationId, is_control: bool) -> Record {
             &scenario,
             |_, _| if fault == 1 { 0.6 } else { 0.1 },
         );
-        let side = vec![along[..along.len() * rng.random_range(3..8) / 10].to_vec()];
+        let side = [along[..along.len() * rng.random_range(3..8) / 10].to_vec()];
         let struck = &centre[..rng.random_range(1..8) * usize::from((2..4).contains(&fault))];
         // Faults begin with the run, or about an offer. A cut often heals before the spread.
         let near_offer = offers.choose(rng).unwrap() + rng.random_range(0..3) - 1;
@@ -260,11 +249,7 @@ fn twin_fleets_transmit_alike_where_a_rover_decides_whether_runs_commit() {
         (runs, retries) = (runs + empty.commits.len(), retries + empty.retried.len());
         hang_on_rovers.extend((empty.commits != all.commits).then_some(seed));
     }
-    println!(
-        "{retries} retries in {runs} runs, and rovers bear on {}",
-        hang_on_rovers.len()
-    );
-    assert!((runs / 5..runs * 4 / 5).contains(&retries));
+    assert!((runs / 5..runs * 4 / 5).contains(&retries), "{retries}");
     let is_heard = |&seed: &u64| recover(seed, 0, true).plans != recover(seed, 1, true).plans;
     assert!(hang_on_rovers.iter().any(is_heard), "the control");
 }
