@@ -232,6 +232,10 @@ fn a_total_that_is_repeated_through_a_lost_log_counts_once() {
     assert!(waiter.0.wait().unwrap().success());
     let late = submit("--total 20");
     assert!(late["fate"] == "counted" && late["counted"] == 45 && late["run"] == 2);
+    dir.says(
+        "submit fleet/station-0 --total 20",
+        &["keeps its tally of 45"],
+    );
     for options in [
         "--total 5 --add 5",
         "--total 5 --key k",

@@ -1,4 +1,4 @@
-//! Saved results of stations that run, and cannot answer.
+//! Saved results of stations that run and cannot answer, and backups of base camp's history.
 
 mod common;
 
@@ -30,4 +30,14 @@ fn a_station_that_has_no_socket_or_is_paused_gives_what_it_has_saved() {
             .unwrap()
             .contains("fleet/station-0")
     );
+}
+
+#[test]
+fn a_wrong_path_to_a_backup_is_explained() {
+    let dir = &Scratch::new();
+    dir.write("camp/api.lock", "");
+    dir.write("usb/notes", "");
+    dir.refuses("backup camp usb", "such as usb/camp.sqlite");
+    dir.refuses("restore camp usb", "no backup at usb");
+    dir.refuses("restore camp usb/typo", "no backup at usb/typo");
 }

@@ -61,10 +61,17 @@ impl Command {
                 // If it were made, a drive that is not plugged in would leave the backup on this disk.
                 let parent = std::path::absolute(&file)?.with_file_name("");
                 ensure!(parent.is_dir(), "{} is no folder", parent.display());
+                ensure!(
+                    !file.is_dir(),
+                    "{} is a folder: name a file in it, such as {}",
+                    file.display(),
+                    file.join("camp.sqlite").display()
+                );
                 merge(&History::locate(&folder), &file, true)
             }
             Command::Restore(Copy { folder, file }) => {
                 ensure!(folder.is_dir(), "{} is no folder", folder.display());
+                ensure!(file.is_file(), "there is no backup at {}", file.display());
                 merge(&file, &History::locate(&folder), false)
             }
         }

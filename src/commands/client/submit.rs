@@ -164,9 +164,12 @@ impl Submit {
         let mut report = send(offering, |_| Duration::ZERO)?;
         if !self.json {
             let (station, tally) = (status.station, report.tally);
-            tell(format!(
-                "station {station} saved the total, and holds a tally of {tally}"
-            ));
+            tell(match tally > total.total.into() {
+                true => format!(
+                    "station {station} keeps its tally of {tally}, since a total never lowers one. To correct it, give --add a negative amount"
+                ),
+                false => format!("station {station} saved the total, and holds a tally of {tally}"),
+            });
         }
         while self.wait && report.fate == TotalFate::Waiting && !limit.left().is_zero() {
             report = send(limit, Limit::left)?;

@@ -121,10 +121,10 @@ impl Outcome {
         let wait_s = (first_run + 1).saturating_sub(via.next_run()?) * via.parent.roster.period_s();
         lines.push(match self.stage {
             Stage::Tried => format!("Nothing has been changed. This would be due with run {first_run}."),
-            Stage::UnderWay if self.roster.is_forced => format!("That station passes it on as epoch {epoch}. Each that hears of it plays it from run {first_run}."),
-            Stage::InForce => "It is in force at that station.".into(),
+            Stage::UnderWay if self.roster.is_forced => format!("The --via station passes it on as epoch {epoch}. Each that hears of it plays it from run {first_run}."),
+            Stage::InForce => "It is in force at the --via station.".into(),
             Stage::UnderWay => format!(
-                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if a run commits it by then. `quiet-mesh fleet status` shows when it has begun."
+                "It is not in force yet. The --via station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if a run commits it by then. `quiet-mesh fleet status` shows when it has begun."
             ),
         });
         if let (Change::Stolen { .. }, Stage::UnderWay, [(id, _)]) = (change, self.stage, &new[..])
@@ -140,7 +140,7 @@ impl Outcome {
 /// A season counts an input only in a run of its own, and the next takes what is left.
 fn uncounted_lines(absent: Option<Vec<Absent>>, roster: &Roster) -> Vec<String> {
     let Some(absent) = absent else {
-        return vec!["That station cannot tell whose inputs are not yet counted. A rover that has committed a run can.".into()];
+        return vec!["The --via station cannot tell whose inputs are not yet counted. A rover that has committed a run can.".into()];
     };
     let fate = match absent.is_empty() {
         true => "The last commit counted every rover.",

@@ -40,7 +40,10 @@ fn pin<F: Frame + Debug + PartialEq>(frame: F, hex: &str) {
     }
     .emit(&frame);
     let advice = "a frame's bytes have changed, so FRAME_LAYOUT must too";
-    assert_eq!(const_hex::encode(&body), format!("ed547d{hex}"), "{advice}");
+    let body_hex = const_hex::encode(&body);
+    let (sign_hex, fields_hex) = body_hex.split_at(6);
+    assert_eq!(sign_hex, "ed547d", "{advice}");
+    assert_eq!(fields_hex, hex, "{advice}");
     let incoming = Incoming::new(format, &body).unwrap();
     assert_eq!((incoming.sign, incoming.parse()), (sign, Ok(frame)));
 }
