@@ -39,6 +39,7 @@ Older entries use older words, which the first of these lists.
 | [A broker only carries](a-broker-only-carries.md) | The gateway checks its keys against the station's log, and keeps none at the broker | Stands |
 | [Who asks for a retry](who-asks-for-a-retry.md) | Reports and proposals travel alike, and no relay asks on its snapshot's account | Stands |
 | [A field lead's day](a-field-lead-s-day.md) | What was sent against what base camp held, under faults, and seven mends | Record |
+| [A newcomer on 0.15.0](a-newcomer-on-0.15.0.md) | Where the manual lost a first reader, as a field lead and as a developer, and the mends | Record |
 | [A firmware for two thousand](a-firmware-for-two-thousand.md) | A roster in runs, one copy of the snapshot's bytes, and pulses that are counted in a sleep | Stands. 2,000 do not fit yet |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [The thinner fence](the-thinner-fence.md) | Even listeners, guards in pairs, more reach and more colours: under 200 relays for 280 | Stands |
