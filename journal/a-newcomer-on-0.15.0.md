@@ -2,7 +2,7 @@
 
 The manual had just been rewritten, and its authors knew the product too well to test it. So a model that wrote none of the code
 followed it, on a dev build of d321c8a8. No person took part. It read only the README, the three pages for a crew and the console's page
-until it had played a working day, and then the architecture's page and the source.
+before it started a fleet. It read the architecture's page and some source while it played.
 
 ## What the README's first screen told it
 
@@ -24,9 +24,9 @@ Every command of the walk-through worked as written, and the result's line was t
 | A store that was missing, damaged, another station's, or removed while it ran | Yes, and the season's sum stayed at 142 |
 | A copy of a running folder | Yes. The copy was refused |
 | A damaged record of the folder's machine | Yes, with `bind` |
-| Base camp's rover stopped, and its gateway stopped | Yes |
+| Base camp's rover stopped | Yes |
 | 16 of 29 relays off | Yes. An urgent message from the same side arrived meanwhile |
-| Base camp moved to another rover, from a backup 22 runs old | Yes |
+| Base camp moved to another rover, from an old backup | Yes |
 | A relay moved | Its `status` said so. It was not put back |
 
 It did not cause a wrong clock, a dead radio, a full or slow disk, a flat battery, lost records, a disk with no permissions, or an undone run.
