@@ -164,7 +164,7 @@ impl Submit {
         let mut report = send(offering, |_| Duration::ZERO)?;
         if !self.json {
             let (station, tally) = (status.station, report.tally);
-            tell(match tally > total.total.into() {
+            tell(match tally > total.total {
                 true => format!(
                     "station {station} keeps its tally of {tally}, since a total never lowers one. To correct it, give --add a negative amount"
                 ),
