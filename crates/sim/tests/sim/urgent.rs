@@ -100,18 +100,8 @@ fn with_no_quorum_it_is_spread_in_every_run_and_through_restarts_until_one_commi
 
 #[test]
 fn twenty_rovers_that_call_at_once_are_heard_within_two_runs() {
-    hears_twenty_in_two_runs(20, false);
-    hears_twenty_in_two_runs(1, false);
-}
-
-#[test]
-#[should_panic(expected = "some are unheard")]
-fn known_issue_so_are_twenty_beside_a_break() {
-    hears_twenty_in_two_runs(20, true);
-}
-
-fn hears_twenty_in_two_runs(camp: usize, is_broken: bool) {
-    for loss in [0.0, 0.1] {
+    let cases = [(20, false), (20, true), (1, false)];
+    for ((camp, is_broken), loss) in cases.into_iter().flat_map(|it| [(it, 0.0), (it, 0.1)]) {
         let mut scenario = canyon(200, 8_000.0, camp);
         let mut sim = start(&mut scenario);
         impair(&mut sim, &scenario, |_, _| loss);
@@ -126,7 +116,7 @@ fn hears_twenty_in_two_runs(camp: usize, is_broken: bool) {
             assert_eq!(
                 heard(&sim, id, first..last).len(),
                 20,
-                "some are unheard: {camp} {is_broken} {loss}"
+                "{camp} {is_broken} {loss}"
             );
         }
     }

@@ -59,6 +59,8 @@ pub struct RelayScheduler {
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
     turns: u64,
+    /// Those that take their place beside a gap.
+    detour: Option<u64>,
     acceptor: Option<Appointment>,
     is_proposer: bool,
     /// Whether it plays the blocks of a retry.
@@ -96,6 +98,7 @@ impl RelayScheduler {
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
             turns: layout.turns(station),
+            detour: None,
             acceptor: None,
             is_proposer: false,
             retries: false,
@@ -404,8 +407,8 @@ impl RelayScheduler {
             true => timetable.least_pace(),
             false => usize::MAX,
         };
-        let detour = detour(&self.layout, self.station, root, &down, least_pace);
-        self.turns = detour.unwrap_or_else(|| self.roll_call.turns(speakers));
+        self.detour = detour(&self.layout, self.station, root, &down, least_pace);
+        self.turns = self.roll_call.turns(speakers);
     }
 
     /// Whether a stretch of listeners near it is down.
@@ -458,7 +461,12 @@ impl RelayScheduler {
             let is_due = heartbeat_slot == offset % shape.heartbeat_slots;
             or_listen(is_due.then_some(top))
         };
-        let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
+        // A detour leaves most listeners too few turns for their blobs. So the quick gather keeps to the waves,
+        // and leaves the gap to the retry.
+        let is_quick =
+            block.stage == Stage::Gather && timetable.load().crosses_twice && !block.is_retry;
+        let turns = self.detour.filter(|_| !is_quick).unwrap_or(self.turns);
+        let has_turn = |slot: usize| turns >> (slot % CYCLE) & 1 == 1;
         // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.
         let with_round = |offset: usize, slots: usize, is_inward: bool| {
             let round = timetable.middle_round(block, slots);
