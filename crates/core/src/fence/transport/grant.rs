@@ -3,9 +3,14 @@
 use alloc::vec::Vec;
 
 /// An urgency from here on is of urgent orders, and says how many pieces they have.
-pub(super) const REPEATED: u8 = 240;
-const UNHEARD: u8 = 248;
+pub(super) const REPEATED: u8 = 236;
+const UNHEARD: u8 = 244;
 const MOST_PIECES: usize = 8;
+
+/// From here on it is of an announcement, in a fleet with orders. Posts hear when a change takes force, so no other
+/// rover may bear on that: its holder has the [`EVEN_TURNS`] whatever others want, and uses no more.
+pub(super) const ANNOUNCING: u8 = 252;
+pub(super) const EVEN_TURNS: u32 = 0x5555_5555;
 
 /// Frames are lost, so each piece of an urgent order that no run has spread is sent so often, if there is time.
 pub(super) const COPIES: usize = 3;
@@ -38,8 +43,14 @@ pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
             .flat_map(|it| [Some(it), keenest])
             .flatten(),
     );
-    let len = if cycle.is_empty() { 1 } else { turns };
-    cycle.extend(keenest.into_iter().cycle().take(len));
+    let first = (0..urgencies.len()).rev().max_by_key(|&it| urgencies[it]);
+    let announcer = first.filter(|&it| urgencies[it] >= ANNOUNCING);
+    let is_shared = !cycle.is_empty() || announcer.is_some();
+    let len = if is_shared { turns } else { 1 };
+    cycle.extend(keenest.or(announcer).into_iter().cycle().take(len));
+    if let Some(announcer) = announcer {
+        cycle = Vec::from_iter(cycle.into_iter().flat_map(|it| [announcer, it]));
+    }
     cycle.truncate(len);
     cycle
 }
@@ -49,6 +60,6 @@ fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
     let (new, long, old) = (urgency(true, 1), urgency(true, 2), urgency(false, 1));
     assert_eq!(cycle(&[2, 9, 9, 0], 8), [1]);
     assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 1, 0, 1, 0]);
-    assert_eq!(cycle(&[old, long, 239, new], 5), [1, 1, 3, 1, 1]);
+    assert_eq!(cycle(&[old, long, REPEATED - 1, new], 5), [1, 1, 3, 1, 1]);
     assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 4, 1, 4]);
 }

@@ -208,18 +208,16 @@ impl Member {
         let load = self.timetable.load();
         // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
-        let grades = u64::min(
-            1 << self.timetable.format().urgency_bits(),
-            grant::REPEATED.into(),
-        );
-        let most = (grades >> order_bits) - 1;
+        let grades = 1 << self.timetable.format().urgency_bits();
+        let [top, most] =
+            [grades, u64::min(grades, grant::REPEATED.into())].map(|it| (it >> order_bits) - 1);
         let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
         let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
         let wait = u64::from(wait_of((label.key >> StationId::BITS) as u32));
         (match label.kind {
             Kind::Urgent => grant::urgency(self.is_unheard(), blob_buffer.urgent_pieces()).into(),
             // It may be the forced change without which no snapshot is of use.
-            Kind::Announcement => graded(most - u64::from(!has_waited)),
+            Kind::Announcement => graded(top - u64::from(!has_waited)),
             Kind::Snapshot | Kind::Replica => graded(most - 2 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Orders => (4 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
             // Nearly all who have anything else have the state too.

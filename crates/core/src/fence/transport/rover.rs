@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::blob_buffer::{BlobBuffer, Lane, Way};
-use super::grant::COPIES;
+use super::grant::{ANNOUNCING, COPIES, EVEN_TURNS};
 use super::spread::{self, Text};
 use crate::Discard;
 use crate::fence::Index;
@@ -72,8 +72,10 @@ impl Cell {
         (0..self.granted.len()).filter(|&it| Some(self.granted[it]) == self.reservation)
     }
 
-    fn granted_turns(&self) -> Option<Turns> {
-        let (own, cycle) = (self.own_turns().map(|it| 1 << it).sum(), self.granted.len());
+    fn granted_turns(&self, urgency: u8) -> Option<Turns> {
+        let usable = if urgency >= ANNOUNCING { EVEN_TURNS } else { !0 };
+        let own = usable & self.own_turns().map(|it| 1 << it).sum::<u32>();
+        let cycle = self.granted.len();
         (own != 0).then_some(Turns::Some { own, cycle })
     }
 }
@@ -169,7 +171,7 @@ impl Rover {
                 true => Some(Turns::Shared {
                     reservation: cell.reservation?,
                 }),
-                false => cell.granted_turns(),
+                false => cell.granted_turns(self.urgency),
             };
         }
         let is_kept =
