@@ -200,7 +200,7 @@ impl Frame for Naming {
     }
 }
 
-/// A station's frame in the raises. They give the naming a start.
+/// A station's frame in the raises after the first block. They give the naming a start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RaiseAndNaming {
     pub raise: Raise,

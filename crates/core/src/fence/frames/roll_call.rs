@@ -127,7 +127,7 @@ impl Frame for Verdict {
     }
 }
 
-/// The first part of a station's frame in the raises.
+/// A station's frame in the first block of raises, and the first part of the later ones.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Raise {
     /// The steps by which it asks for its covers to rise.

@@ -92,7 +92,9 @@ impl Timetable {
         let shape = self.sizing.shape;
         self.push::<frames::RollAnswer>(Stage::RollCall, PASSES * shape.answer_slots);
         self.push::<frames::Verdict>(Stage::Verdicts, shape.verdict_slots);
-        for _ in 0..RAISES {
+        // The naming needs only two of them for its start.
+        self.push::<frames::Raise>(Stage::Raises, shape.heartbeat_slots);
+        for _ in 1..RAISES {
             self.push::<frames::RaiseAndNaming>(Stage::Raises, shape.heartbeat_slots);
         }
         self.push::<frames::Naming>(Stage::Naming, self.sizing.naming_slots());

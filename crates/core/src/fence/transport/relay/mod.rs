@@ -315,6 +315,7 @@ impl Relay {
         match block.stage {
             RollCall => out.emit(&Roll::answer(context, scheduler, offset)?),
             Verdicts => out.emit(&self.roll.verdict(scheduler, &self.hearsay)?),
+            Raises if block.nth == 0 => out.emit(&Roll::raise(scheduler)),
             Raises => out.emit(&frames::RaiseAndNaming {
                 raise: Roll::raise(scheduler),
                 naming: self.naming_frame(),
@@ -419,6 +420,11 @@ impl Relay {
                 };
                 self.hearsay.note(context, station);
                 (self.roll).hear_verdict(context, listener, &verdict, scheduler, &mut self.hearsay);
+            }
+            Raises if block.nth == 0 => {
+                let (from, raise) = (station?, frame.parse()?);
+                self.hearsay.note(context, from);
+                self.roll.hear_raise(from, sign, raise, &mut self.scheduler);
             }
             Raises => {
                 let (from, frames::RaiseAndNaming { raise, naming }) = (station?, frame.parse()?);
