@@ -22,6 +22,11 @@ const WAVES: u64 = 27;
 /// A fence that the root mostly reaches measures a greater pace, but rovers hear only the waves.
 pub(super) const BEST_PACE: usize = 2 * WAVES as usize;
 
+/// Where the first wave starts moves the pace by a tenth, and a guard in the middle that stands far off the floor
+/// can cost a third. So waves that are slower than this are tried again from a listener, so many reaches ahead.
+const GOOD_PACE: usize = 43;
+const OTHER_STARTS: [f64; 4] = [0.5, 1.0, 1.5, 2.0];
+
 /// The pace is a mean over so many pairs of cycles. Behind a junction news waits, which one pair would take for slowness.
 const PACED: usize = 3;
 
@@ -74,13 +79,28 @@ pub(super) struct Waves {
 impl Waves {
     /// A radio that needs `turnaround` slots to pass a frame on gets waves that much slower.
     pub fn new(
-        (places, links): (&[Place], &[Vec<Index>]),
+        fence: (&[Place], &[Vec<Index>]),
         is_guard: impl Fn(usize) -> bool,
         reach_m: f64,
         turnaround: u64,
     ) -> Waves {
+        let waves = |start| Waves::with(start, fence, &is_guard, reach_m, turnaround);
+        let better = |best: Waves, &start| match (best.pace < GOOD_PACE).then(|| waves(start)) {
+            Some(other) if other.pace > best.pace => other,
+            _ => best,
+        };
+        OTHER_STARTS.iter().fold(waves(0.0), better)
+    }
+
+    fn with(
+        start: f64,
+        (places, links): (&[Place], &[Vec<Index>]),
+        is_guard: &impl Fn(usize) -> bool,
+        reach_m: f64,
+        turnaround: u64,
+    ) -> Waves {
         let link_m = LINK * reach_m;
-        let (middle, sides) = middle(places, link_m);
+        let (middle, sides) = middle(places, link_m, |it| start > 0.0 && is_guard(it));
         let from_middle_m = distances(places, [link_m; 2], middle);
         // News starts and ends at the root, which is a listener. Between two floors there is none.
         let listeners = (0..places.len()).filter(|&it| !is_guard(it));
@@ -101,7 +121,7 @@ impl Waves {
         let slowness = turnaround.min(SLOWEST);
         let hop = WAVELENGTH * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
         let depths = Vec::from_iter(depths_m.iter().map(|it| it / reach_m));
-        let turns = give_turns(links, &depths, &sides, &is_guard, hop);
+        let turns = give_turns(links, &depths, &sides, is_guard, [start, hop]);
         let hearers = |it: usize| links[it].iter().map(|&it| usize::from(it));
         let deepest_m = depths_m.iter().copied().fold(0.0, f64::max);
         let crossing = libm::ceil(deepest_m / reach_m / hop) as usize;
@@ -132,7 +152,7 @@ impl Waves {
                 &vec![0.0; places.len()],
                 &vec![false; places.len()],
                 is_guard,
-                0.0,
+                [0.0; 2],
             ),
             depths_m,
             from_middle_m,
@@ -142,13 +162,13 @@ impl Waves {
     }
 }
 
-/// For stations so many reaches deep, and waves that move a `hop` of reaches in each slot.
+/// For stations so many reaches deep, and waves that have a `start` and move a `hop` of reaches in each slot.
 fn give_turns(
     links: &[Vec<Index>],
     depths: &[f64],
     sides: &[bool],
     is_guard: impl Fn(usize) -> bool,
-    hop: f64,
+    [start, hop]: [f64; 2],
 ) -> Vec<u64> {
     let (all, hearers) = (0..links.len(), |it: usize| {
         links[it].iter().map(|&it| usize::from(it))
@@ -169,7 +189,7 @@ fn give_turns(
     for slot in 0..CYCLE {
         let fitness = |it: usize| {
             // The two sides' waves leave the centre by turns, or each would crowd out the other's.
-            let front = slot as f64 * hop + f64::from(sides[it]) * WAVELENGTH / 2.0;
+            let front = start + slot as f64 * hop + f64::from(sides[it]) * WAVELENGTH / 2.0;
             let is_fed =
                 depths[it] < LINK || matches!(heard[it], (1, from) if depths[from] < depths[it]);
             let had = f64::from(turns[it].count_ones());
@@ -211,7 +231,7 @@ fn give_turns(
 
 /// The middle is half way between the two stations that are furthest apart along the fence. A station's
 /// side is that of the nearer one.
-fn middle(places: &[Place], link_m: f64) -> (usize, Vec<bool>) {
+fn middle(places: &[Place], link_m: f64, is_shunned: impl Fn(usize) -> bool) -> (usize, Vec<bool>) {
     let from = |station| distances(places, [link_m; 2], station);
     let least = |key: &dyn Fn(usize) -> f64| {
         let stations = (0..places.len()).min_by(|&a, &b| key(a).total_cmp(&key(b)));
@@ -221,7 +241,9 @@ fn middle(places: &[Place], link_m: f64) -> (usize, Vec<bool>) {
     let one_end = from(furthest(&from(0)));
     let other_end = from(furthest(&one_end));
     let sides = one_end.iter().zip(&other_end).map(|(a, b)| a < b);
-    (least(&|it| one_end[it].max(other_end[it])), sides.collect())
+    let off_m =
+        |it: usize| one_end[it].max(other_end[it]) + f64::from(is_shunned(it)) * link_m / 2.0;
+    (least(&off_m), sides.collect())
 }
 
 /// The lengths of the best ways, by Dijkstra's. They shun links over `broad_m`. A gap over `link_m` counts ten
