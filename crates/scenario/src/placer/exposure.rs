@@ -92,7 +92,11 @@ impl Terrain {
             let cells = self.thinnest(fence, hearing);
             for (it, nth) in cells.iter().flat_map(|it| [(it, BARED), (it, ALONE)]) {
                 let post = it.posts[nth];
-                let outward = (post - it.listener) / apart_m(post, it.listener).max(1.0);
+                // A guard on the listener's own spot would cover nothing.
+                let outward = match apart_m(post, it.listener) {
+                    ..1.0 => Coord::from([0.0, 1.0]),
+                    apart_m => (post - it.listener) / apart_m,
+                };
                 let at = self.footing(post + outward * 0.6 * range_m);
                 let is_far = |&other: &Coord| apart_m(other, at) > 2.0 * range_m;
                 if it.failures[nth] <= too_few[nth] && guards.iter().all(is_far) {
