@@ -12,6 +12,12 @@ const NS_IN_A_MS: u64 = 1_000_000;
 /// A fence is laid for how far a rover drives on the shortest invitation. More room may add 20 cm.
 pub(super) const MORE_INVITED_SECONDS: f64 = 0.1;
 
+/// The air that the default fence must keep to. See `journal/lending-a-listener-s-slots.md`.
+const AIMED_AIR_SECONDS: f64 = 0.949;
+
+/// A fence of no more colours has paid in relays for a short run, so it gets no more contests than the least.
+const FEW_COLOURS: usize = 11;
+
 impl Class {
     /// Makes every choice that is not stated yet. A new fleet's period is the least multiple of
     /// `period_s` that holds a run.
@@ -144,10 +150,31 @@ impl Class {
         let most_ns = add(&|it| it.crosses_twice = wanted.crosses_twice, u64::MAX) + save_ns;
         add(&|it| it.has_long_rows = true, most_ns);
         add(&|it| it.is_roomy = true, most_ns);
+        add(
+            &|it| it.has_time_for_urgent = wanted.bundle_len > 0,
+            most_ns,
+        );
         // So may the beacon.
         let spare_ns = save_ns.min(period_ns.saturating_sub(run_ns(&timetable, save_ms)));
         (chosen.beacon_slots, chosen.beacon_len) = timetable.fullest_beacon(spare_ns);
         chosen.body_lens = timetable.body_lens();
+
+        // More contests take what is left of that time. A run that meets the aim for air keeps to it.
+        let expand = |it| self.expand_fence(shape, it).expect("these were chosen");
+        let (mut contests, meets_aim) = (timetable.contests(), |it: &Timetable| {
+            Timing::with(self, Some(it), 1).air_seconds() <= AIMED_AIR_SECONDS
+        });
+        let (was_quick, most_ns) = (meets_aim(&expand(chosen)), most_ns.min(period_ns / 2));
+        while shape.colours > FEW_COLOURS {
+            let mut more = chosen;
+            more.more_contests += 1;
+            let longer = expand(more);
+            let fits = run_ns(&longer, save_ms) <= most_ns && meets_aim(&longer) == was_quick;
+            if !fits || longer.contests() == contests {
+                break;
+            }
+            (chosen, contests) = (more, longer.contests());
+        }
         (period_s, choices(save_ms, Some(chosen)))
     }
 
@@ -163,6 +190,8 @@ impl Class {
             crosses_twice: it.crosses_twice,
             is_roomy: it.is_roomy,
             fetch_displaces_rows: it.fetch_displaces_rows,
+            has_time_for_urgent: it.has_time_for_urgent,
+            more_contests: it.more_contests,
             longest_row: load.longest_row + MORE_OPEN_LEN * usize::from(it.has_long_rows),
             proposal_len: load.proposal_len + lengths.displaced * usize::from(it.is_roomy)
                 - lengths.salts * usize::from(it.lacks_salts),

@@ -26,7 +26,7 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first four.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first six.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -35,6 +35,8 @@ pub struct FenceChoices {
     pub crosses_twice: bool,
     pub is_roomy: bool,
     pub fetch_displaces_rows: bool,
+    pub has_time_for_urgent: bool,
+    pub more_contests: u8,
     /// Whether an entry has room for another start, or longer lags.
     pub has_long_rows: bool,
     /// Whether a proposal has no room set aside for the rows' salts. They then take what it has to spare.
@@ -48,7 +50,7 @@ pub struct FenceChoices {
 impl Choices {
     /// A release that changes these fields, or the run that they expand to, takes the next. The choices
     /// of any other are dropped unread, and made again for the same period.
-    pub const REVISION: u8 = 2;
+    pub const REVISION: u8 = 3;
 }
 
 impl Stated {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use quiet_mesh_core::{Order, OrderFate, OrderRefusal, PhaseKind, Run, Slot, StationId};
+use quiet_mesh_core::{Order, OrderFate, OrderRefusal, PhaseKind, Run, Serial, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Probe, Sim};
 
+use crate::announcements::noise;
 use crate::fence::{canyon, relays};
 use crate::fenced_orders::start;
 use crate::fleets::*;
@@ -176,4 +177,42 @@ fn twins_that_differ_in_their_urgent_orders_sound_the_same_unless_two_rovers_sha
     let quiet = record(0, false);
     assert!(record(1, false) == quiet && record(20, false) == quiet);
     assert!(record(20, true) != quiet);
+}
+
+/// The slots of the blobs in which rover 0 transmits.
+struct Turns(Vec<Vec<u64>>);
+
+impl Probe for Turns {
+    fn plans(&mut self, block: Block<'_>) {
+        let is_meant = block.layout.kind == PhaseKind::Blobs;
+        (self.0).extend(is_meant.then(|| block.plans[0].transmit.to_vec()));
+    }
+}
+
+/// Posts hear when a change takes force.
+#[test]
+fn an_announcement_has_the_same_turns_beside_urgent_orders_and_both_arrive() {
+    let turns = |senders: Range<StationId>| {
+        let (mut sim, mut turns) = (start(&mut canyon(16, 2_000.0, 16)), Turns(Vec::new()));
+        (senders.clone()).for_each(|id| sim.order(id, urgent(90)).unwrap());
+        let bytes = noise(0, 750);
+        sim[0].node.announce(&[(Serial::MAX, &bytes)]);
+        let run = sim.play_run(&mut turns);
+        assert_eq!(sim[1].node.take_announcements(), [bytes]);
+        assert!(heard(&sim, 1, run..run + 1).len() >= senders.len() / 2);
+        turns.0
+    };
+    assert_eq!(turns(0..0), turns(1..16));
+}
+
+#[test]
+fn twenty_in_a_camp_far_out_on_a_long_fence_are_heard_within_two_runs() {
+    let mut scenario = canyon(800, 30_000.0, 20);
+    let mut spots = Vec::from_iter(scenario.stations[..800].iter().map(|it| it.place));
+    spots.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
+    (0..800).for_each(|it| scenario.stations[it].place = spots[it]);
+    let mut sim = start(&mut scenario);
+    (0..20).for_each(|id| sim.order(id, urgent(90)).unwrap());
+    let [first, last] = [(); 2].map(|()| sim.play_run(&mut ()));
+    assert_eq!(heard(&sim, 799, first..last + 1).len(), 20);
 }

@@ -105,7 +105,7 @@ impl Timetable {
         self.open_cells();
         for nth in 0..self.contests {
             // None comes just before the last contest, whose invitation must last through the blobs.
-            if nth > 2 && (self.contests - nth) % CONTESTS_A_REPORT == 2 {
+            if nth > 3 && (self.contests - nth) % CONTESTS_A_REPORT == 2 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
             self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);

@@ -42,6 +42,10 @@ pub struct Load {
     /// Whether a snapshot that the acceptors lack takes the rows' time, so that its run counts few rovers.
     /// That is only for a period that an earlier release filled.
     pub fetch_displaces_rows: bool,
+    /// Whether the blobs and the gather have time for a camp in which many send urgent orders at once.
+    pub has_time_for_urgent: bool,
+    /// The contests beyond those of a camp with a cell and a half. None is added once one cell has time for a camp.
+    pub more_contests: u8,
     /// Whether it is the [window's](Self::of_window).
     pub is_window: bool,
     /// The radio.
@@ -67,6 +71,8 @@ impl Load {
             crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
             is_roomy: false,
             fetch_displaces_rows: false,
+            has_time_for_urgent: false,
+            more_contests: 0,
             is_window: false,
             radio: class.radio,
         }

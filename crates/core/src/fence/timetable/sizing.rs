@@ -56,6 +56,10 @@ const SLOTS_A_TURN: usize = 32;
 /// A text of up to so many bytes has time to pass where few stations carry it, however short its pieces are.
 const SHORT_TEXT_LEN: usize = 1_500;
 
+/// So many urgent orders from one camp pass in two runs, if each has so many bytes with its seal.
+const URGENT_ORDERS: usize = 20;
+const URGENT_LEN: usize = 130;
+
 /// The pieces of a short state, such as the receipts of a few orders.
 pub(crate) const SHORT_STATE: usize = 3;
 
@@ -120,9 +124,12 @@ impl Sizing {
         let camps = self.load.rovers as f64 / crowd as f64;
         // A fence with no callers lends nothing.
         let cells = (camps / FEW_CAMPS).clamp(1.0, if self.shape.callers > 1 { 1.5 } else { 1.0 });
-        let frames = (crowd as f64 / cells).max(LEAST_CROWD as f64) + margin(crowd, camps);
         let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
-        libm::ceil(frames * slots_a_frame / self.rounds() as f64) as usize
+        let [least, most] = [cells, 1.0].map(|cells| {
+            let frames = (crowd as f64 / cells).max(LEAST_CROWD as f64) + margin(crowd, camps);
+            libm::ceil(frames * slots_a_frame / self.rounds() as f64) as usize
+        });
+        most.min(least + usize::from(self.load.more_contests))
     }
 
     /// Those of a contest. The window's long frames must not make an invitation last longer than a fence allows.
@@ -249,8 +256,11 @@ impl Sizing {
         };
         let has_time_for_state = load.is_roomy && state > SHORT_STATE;
         let beside_state = usize::from(has_time_for_state);
-        let turns = (turns(bundle + state) + announcing * beside_state as f64).max(announcing)
-            * senders as f64;
+        let urgent = usize::from(load.has_time_for_urgent)
+            * URGENT_ORDERS.min(load.rovers)
+            * pieces(URGENT_LEN);
+        let turns = (turns(bundle + state) + announcing * beside_state as f64).max(announcing);
+        let turns = (turns * senders as f64).max(0.8 * urgent as f64);
         let of_one_cell =
             (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
@@ -265,7 +275,7 @@ impl Sizing {
         let handing_on = |turns: usize| {
             shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns
         };
-        let [quick, full] = self.inward(frames + inward);
+        let [quick, full] = self.inward(frames + inward.max(2 * urgent));
         let gather = [
             quick.max(handing_on(of_one_cell - 1)),
             full.max(fetch + after_fetch)

@@ -62,4 +62,5 @@ fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
     assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 1, 0, 1, 0]);
     assert_eq!(cycle(&[old, long, REPEATED - 1, new], 5), [1, 1, 3, 1, 1]);
     assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 4, 1, 4]);
+    assert_eq!(cycle(&[new, ANNOUNCING, long], 6), [1, 0, 1, 2, 1, 2]);
 }

@@ -73,7 +73,11 @@ impl Cell {
     }
 
     fn granted_turns(&self, urgency: u8) -> Option<Turns> {
-        let usable = if urgency >= ANNOUNCING { EVEN_TURNS } else { !0 };
+        let usable = if urgency >= ANNOUNCING {
+            EVEN_TURNS
+        } else {
+            !0
+        };
         let own = usable & self.own_turns().map(|it| 1 << it).sum::<u32>();
         let cycle = self.granted.len();
         (own != 0).then_some(Turns::Some { own, cycle })
