@@ -2,6 +2,7 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
@@ -9,6 +10,7 @@ use once_cell::race::OnceBox;
 use super::shape::Shape;
 use super::waves::{CYCLE, Waves};
 use crate::fence::{Fence, Index, Step};
+use crate::wire::mix::mix;
 
 /// Terrain may carry an answer this much further than to its listener.
 const ANSWER_MARGIN: f64 = 1.4;
@@ -165,7 +167,7 @@ impl Layout {
                     .iter()
                     .map(|(station, _)| heartbeat_slots[station] as u16),
             ),
-            false => pack_answers(fence, &paths, &pairs, &waves.from_middle_m),
+            false => pack_answers(fence, &paths, &pairs),
         };
         for (&slot, &(station, listener)) in packing.iter().zip(&pairs) {
             rolls[usize::from(listener)].push((station, slot));
@@ -332,18 +334,15 @@ impl Layout {
 }
 
 /// Gives each answer the first slot in which it reaches no listener that waits for another, and no
-/// other reaches its own. They go from the middle outward, and loud ones sooner.
+/// other reaches its own. The loudest go first, and equals in no order.
 /// `paths` has each station's to the listeners that its answers may reach, the shortest first.
-fn pack_answers(
-    fence: &Fence,
-    paths: &[Vec<(f64, Index)>],
-    pairs: &[(Index, Index)],
-    from_middle_m: &[f64],
-) -> Vec<u16> {
+fn pack_answers(fence: &Fence, paths: &[Vec<(f64, Index)>], pairs: &[(Index, Index)]) -> Vec<u16> {
+    let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
     due.sort_by_cached_key(|&nth| {
         let (station, listener) = pairs[nth];
-        (from_middle_m[usize::from(station)] - 4.0 * fence.path_m(station, listener)) as i64
+        let tenths = (10.0 * fence.path_m(station, listener) / reach_m) as u64;
+        (Reverse(tenths), mix(0, nth as u64))
     });
     // For each station: the slots in which it is reached, must hear, and speaks.
     let mut busy = vec![FixedBitSet::new(); fence.stations.len()];
