@@ -23,8 +23,12 @@ const SURELY_DOWN: u8 = 2;
 /// In reaches. Of a listener so near, a station hears the verdict or a neighbour's word.
 const EARSHOT: f64 = 0.8;
 
-/// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame.
-const FEWEST_FLOODED: usize = 4;
+/// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame. The last of a round stand side
+/// by side, and have no witness.
+const FEWEST_FLOODED: usize = 5;
+
+/// A station that has heard fewer in a watch is more likely deaf.
+const FEWEST_HEARD: usize = 4;
 
 /// One roll call at one station.
 #[derive(Clone)]
@@ -246,19 +250,14 @@ impl RollCall {
         let links = self.layout.links(self.station).iter().copied();
         let were_up = links.filter(|it| self.absences.get(it) == Some(&0));
         let (up, mut silent): (Vec<Index>, _) = were_up.partition(|it| heard_of.contains(it));
-        let can_judge = heard >= FEWEST_FLOODED && 3 * heard > 2 * self.listeners(&up);
+        let can_judge = heard >= FEWEST_HEARD && 3 * heard > 2 * self.listeners(&up);
         silent.retain(|&it| can_judge && self.is_in_earshot(it));
         silent
     }
 
-    /// Whether it takes a flood to make all of these `silent`. Lost frames can silence the fewest, but
-    /// seldom side by side.
+    /// Whether it takes a flood to make all of these `silent`.
     pub(crate) fn is_flood(&self, silent: &[Index]) -> bool {
-        let (layout, count) = (&self.layout, self.listeners(silent));
-        let listeners = || silent.iter().filter(|&&it| layout.colour(it).is_some());
-        let is_near = |a, b| 2.0 * layout.apart_m(a, b) < layout.fence().design.reach_m;
-        count > FEWEST_FLOODED
-            || count == FEWEST_FLOODED && listeners().all(|&a| listeners().all(|&b| is_near(a, b)))
+        self.listeners(silent) >= FEWEST_FLOODED
     }
 
     fn listeners(&self, among: &[Index]) -> usize {
