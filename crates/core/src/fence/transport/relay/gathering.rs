@@ -122,7 +122,9 @@ impl Gathering {
     pub fn hear_delivery(&mut self, route: Route, frame: Delivery) {
         let is_beyond = frame.distance >= route.distance;
         let way = if is_beyond { Way::Outward } else { Way::Around };
-        self.blobs.hear(frame.blob, Some(way), true);
+        // The holder that is nearest the root must still hand it in, whoever has it further out.
+        let is_delivery = !is_beyond || route.distance == 0;
+        self.blobs.hear(frame.blob, Some(way), is_delivery);
     }
 
     /// The sum of a blob that has this turn. Relays' go first in the turns that are open to them, so that rovers
