@@ -12,7 +12,7 @@ const NS_IN_A_MS: u64 = 1_000_000;
 /// A fence is laid for how far a rover drives on the shortest invitation. More room may add 20 cm.
 pub(super) const MORE_INVITED_SECONDS: f64 = 0.1;
 
-/// The air that the default fence must keep to. See `journal/lending-a-listener-s-slots.md`.
+/// The air that the default fence must keep to. See `journal/the-last-of-the-air.md`.
 const AIMED_AIR_SECONDS: f64 = 0.949;
 
 /// A fence of no more colours has paid in relays for a short run, so it gets no more contests than the least.
