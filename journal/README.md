@@ -76,6 +76,7 @@ Older entries use older words, which the first of these lists.
 | [Every finding has an age](every-finding-has-an-age.md) | The pages call nothing current unless that is shown | Stands, in the console |
 | [One console, and a history that only grows](one-console.md) | One set of findings for four readers, who may order and see tallies, and SQLite with a list for each run | Stands |
 | [Quick crossings](quick-crossings.md) | The second crossings are retries that fixed stations ask for, and waves go to the hearers that need them | Stands |
+| [The last of the air](the-last-of-the-air.md) | Slow waves are tried again, and spare air goes to the contests | Stands |
 | [Reports](reports.md) | The window is the run played again, and base camp answers in two bits a rover | Stands |
 | [Records and urgent messages at base camp](records-at-base-camp.md) | A window is one transaction, a retained record is its own cursor, and two gateways take turns | Stands |
 | [What no design can tell apart](what-no-design-can-tell-apart.md) | Each loss or wrong answer that stays has two histories, except three whose fixes are priced | Stands |

@@ -34,7 +34,7 @@ Whole runs by `examples/phases --seed 52000 --loss 0.1`, on grounds that nothing
 | The same on `sx1262-sf5` | 32 | 98.5 | **95.7** |
 
 **The last four are worse, and loans cannot mend them.** A listener that dies after the roll call lends nothing, and what the fewer reports add to that was not measured. Packed camps fill every cell. The fences for rough ground and for LoRa leave some floor with one cell while all are up, and a class does not say so.
-On LoRa's 8 colours only 37% of loans open, against 89% on the default and 96% under shadowing. If all did, the model would gain 0.9 points. A `max_degree` of 48 gives back the 22 contests.
+On LoRa's 8 colours only 37% of loans open, against 89% on the default and 96% under shadowing. If all did, the model would gain 0.9 points. [More contests](the-last-of-the-air.md#full-camps) later won most of it back, but not on LoRa.
 
 ## How a loan is kept safe
 
@@ -73,7 +73,7 @@ Not played again: rovers alone, `smooth`, `rough`, `roughest`, `thin-places`, `d
 | Two listeners share a cell | Invitations fell from 183 m to 169 on today's fence, in a rough trial. It needs another placer, and would gain about three contests |
 | A law that is flat only up to 64 rovers | Gauss's rule with four levels costs 4.2 slots where the exact law costs 4.7, so 8%. A depot would show. On paper |
 | Striking off absent ids | At most 13%, and only if the public rate may count on it, which a depot forbids. On paper |
-| A first block of raises without the naming | 4 to 5 ms, and 0.5 s on LoRa, by count. It was built, and left out while a test of the naming failed for another cause |
+| A first block of raises without the naming | 4 to 5 ms, and 0.5 s on LoRa, by count. It was [taken later](the-last-of-the-air.md) |
 | Probes in rotation | 9 to 13 ms, and moves would show two to four times later. Not built |
 
 **Wrong guesses.** That loans would halve the contests: two cells of 14 contests have 53 frames for 38 rovers, and still lose 2% to luck and to rovers that are heard twice.

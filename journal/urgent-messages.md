@@ -47,11 +47,39 @@ Padding to 16 bytes in place of 32 let 50 bytes fit one piece, and the cycle gre
 
 ## Beside a break
 
-With two fifths of a fence on, all twenty were heard in each run. Since 45eb709a only 4 to 6 are. That commit has a detour count on no launch across a gap, which saves a run in a flood.
-The root lists only the nearest dead listeners, so it takes a break for a gap of 1 km with a live far shore. It reckons a pace of 12 where it had 38 and needs 22, and takes a detour. That has few speakers, which probably leaves few turns for blobs.
+After 45eb709a only 4 to 6 of twenty passed in a run, on two fifths of a fence. That commit has a detour count on no launch across a gap, which saves a run in a flood.
+The root lists only the nearest dead listeners, so it takes a break for a gap with a live far shore, and takes a detour. That leaves most listeners only their two first turns for blobs.
 
-Leaving out only the stations beyond most of the gap changed nothing. No pace tells the two apart, since floods gave 3 to 23. Undoing the commit would lose that flood's run again.
-The likely cure is to take no detour toward a shore from which nothing has been heard. It is not built.
+No pace tells a break from a flood. We meant to take no detour toward a shore from which nothing has been heard. But the shore shares only a list of who is down, and a real flood would starve its camps just the same.
+So **the quick gather keeps to the waves,** and leaves the gap to the retry, as it does for a flood in mid-run. A period with no retries still has the detour alone.
+
+Forty trials of 200 rovers on 8 km, with 5% down, a tenth lost, and a break of 3 km or more at a random place:
+
+| The quick gather | Trials in which two runs hear all 20 | The worst |
+|---|---|---|
+| On the detour | 28 | 11 |
+| **On the waves** | 39 | 19 |
+| No detour in any block | 40 | 20 |
+
+In 96 floods before a run, 99.75% of 600 rovers were members before, and 99.76% after.
+
+## A camp far out
+
+With 800 rovers, two runs brought only 11 to 15 of a far camp's twenty orders of 90 bytes. We guessed at the cell's turns. The limit was the gather, in which blobs go after the rows.
+
+| More time for | Air, s | Heard in the first run |
+|---|---|---|
+| Nothing | 1.07 | 5 to 8 |
+| 24 turns in a cell, for 16 | 1.14 | 7 to 8 |
+| A listener's turns in the gather | 1.10 | 9 to 19 |
+| **40 pieces in the gather, for 21** | 1.11 | 13 to 15 |
+
+Given more turns and no more bytes, the sizing chose shorter frames, an order took two, and fewer passed. So the need is stated in bytes. Only a fleet with `orders` pays, and only if its period has room.
+
+## Beside an announcement
+
+New urgent orders took all of a cell's turns, so they held up a change from that cell by five runs, and posts hear when a change takes force.
+All turns for the announcement would hold up the orders instead. So in a fleet with `orders` its holder has the even turns, and uses no others even if it is alone.
 
 ## Orders through a night
 
