@@ -4,7 +4,7 @@ A test may change only if it was wrong or its feature has gone, and what replace
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
-| `twenty_rovers_that_call_at_once_…` | Its case of a broken fence is now `known_issue_so_are_twenty_beside_a_break`, with the same assertions | **It is not as strict: that case passed, and [now fails](urgent-messages.md#beside-a-break).** Nobody else has read this change |
+| `twenty_rovers_that_call_at_once_…` | Its case of a broken fence was a known issue for a while | It is back as it stood, since [the cause is mended](urgent-messages.md#beside-a-break) |
 | The two tests of a station's memory | Growth is judged without its threads' stacks, which get a bound of 512 KiB | It failed once under load by one step of 52 KiB. Four plays at once then had 248 KiB of stacks in two and 300 in the others, with heaps within 12 KiB. An algorithm's thread probably starts before the last has ended, and takes a second stack. The heap has the same limit, and the peak too |
 | Two planted bugs | "An empty disk for a new one" also removes the noted vote, which is now a second guard against it. "A proposal on an older snapshot" no longer names `do_not_undo_that_run` | The search must still find the first. **That scripted test stopped finding the second** once crossings were retried on request, for a cause that is not traced. A unit test finds it, as before |
 | The live page and the console | Each finds a mark and measures it in one step | A map that was drawn again in between failed the first once. The limits are the same |
@@ -300,3 +300,4 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `in-force`, again | A run counts as late only from the one after its parent's first commit. No earlier run could have had the change, and the parent answers for its own lateness. Before, one late change was held against the theft behind it too |
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
 | `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |
+| The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
