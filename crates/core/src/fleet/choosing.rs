@@ -165,12 +165,12 @@ impl Class {
             Timing::with(self, Some(it), 1).air_seconds() <= AIMED_AIR_SECONDS
         });
         let (was_quick, most_ns) = (meets_aim(&expand(chosen)), most_ns.min(period_ns / 2));
-        while shape.colours > FEW_COLOURS {
+        loop {
             let mut more = chosen;
             more.more_contests += 1;
             let longer = expand(more);
             let fits = run_ns(&longer, save_ms) <= most_ns && meets_aim(&longer) == was_quick;
-            if !fits || longer.contests() == contests {
+            if !fits || shape.colours <= FEW_COLOURS || longer.contests() == contests {
                 break;
             }
             (chosen, contests) = (more, longer.contests());
