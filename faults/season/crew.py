@@ -94,8 +94,10 @@ class Crew:
     ) -> None:
         async def unless_dropped() -> None:
             contested = (self.epochs.get(epoch) for it in self.rivals for epoch in it[:2])
-            # No hardware is taken away until it is known whose change has won.
-            if is_final and any(it and it[0] is change for it in contested):
+            epochs = (epoch for epoch, it in self.epochs.items() if it[0] is change)
+            # No hardware is taken away until its change has won, and is in force.
+            is_open = any(it and it[0] is change for it in contested)
+            if is_final and (is_open or any(it > self.site.begun for it in epochs)):
                 self.site.later(self.site.at + 0.01, unless_dropped)
             elif change["change"] not in self.dropped:
                 await errand()
@@ -104,6 +106,8 @@ class Crew:
 
     def is_free(self, station: int) -> bool:
         is_named = any(station in (it.change["station"], it.via.id) for it in self.open)
+        new = (it for _, machines in self.epochs.values() for it in machines)
+        is_named |= any(it.id == station and not it.has_clients for it in new)
         return self.busy_until.get(station, 0) <= self.site.at and not is_named
 
     def via(self, draw: random.Random) -> Machine | None:
@@ -385,7 +389,7 @@ class Crew:
             for freed in (it for it in roster["retired"] if it in site.holders):
                 if not site.holders[freed].is_rover:
                     self.busy_until[freed] = float("inf")
-                    self.later(change, first_run + 3, partial(self.collect, freed))
+                    self.later(change, first_run + 3, partial(self.collect, freed), True)
 
     async def settle_rivals(self) -> None:
         """A change that was to go ahead of another may lose to it instead, and is then made again."""

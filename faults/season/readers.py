@@ -33,6 +33,7 @@ class Readers:
         told = {it: status.get(it) for it in STATUS}
         if not machine.is_rover and status["last_commit"]:
             machine.last_commit = status["last_commit"]["run"]
+        self.site.begun = max(self.site.begun, status["epoch"] if status["last_commit"] else 0)
         self.site.epochs.add((status["last_commit"] or {"epoch": 0})["epoch"])
         self.site.note("status", machine=machine.name, station=machine.id, **told)
 

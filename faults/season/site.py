@@ -44,6 +44,7 @@ class Machine:
     fault: str | None = None
     gateway_fault: str | None = None
     is_paused: bool = False
+    has_clients: bool = False
     last_commit: int = -1
     backed_up_at: float = 0
     # Until when it may be the only one to hold a change of the fleet.
@@ -77,6 +78,8 @@ class Site:
         self.season_from = self.fence_from = first_run
         # The epochs that have been seen to commit, and the rest that epochs have set.
         self.epochs, self.rests = {0}, {0: 1}
+        # The latest that a station has changed over to.
+        self.begun = 0
         # The rovers that have a gateway.
         self.camps = (1, 2) if seed % 5 > 1 else (1,)
         # A key that every disk has lost is a new input. So where the clients' notes or the broker's
@@ -164,7 +167,7 @@ class Site:
         if (old := self.holders.get(machine.id)) and old in self.machines:
             await self.switch_off(old)
         self.note("holder", machine=machine.name, station=machine.id)
-        self.holders[machine.id] = machine
+        self.holders[machine.id], machine.has_clients = machine, True
         self.retired.discard(machine.id)
         if machine.gateway:
             machine.gateway.start()

@@ -60,7 +60,7 @@ impl Contact {
     pub fn note_start(&mut self, fleet: &Fleet, node: &Node) {
         if let (None, Some(run)) = (self.last_ended, node.time().and_then(Time::run)) {
             let played = run - run % fleet.rest();
-            self.was_away = played >= fleet.link().start.run && node.heard_run() < Some(played);
+            self.was_away = played >= fleet.link().start.run && node.held_run() < Some(played);
         }
     }
 

@@ -203,6 +203,11 @@ impl Node {
 
     /// The latest run whose proposal the station has held, heard decided or may have endorsed. No clock can be behind that.
     pub fn heard_run(&self) -> Option<Run> {
+        self.held_run().max(self.endorsed.last)
+    }
+
+    /// The same, without a run that it has only entered.
+    pub(crate) fn held_run(&self) -> Option<Run> {
         let has_heard =
             (self.active()).is_some_and(|it| it.proposal().is_some() || it.is_decided());
         let playing = self.playing.filter(|_| has_heard);
@@ -213,7 +218,6 @@ impl Node {
             .max(newest_snapshot)
             .max(self.account.voter.newest)
             .max(playing)
-            .max(self.endorsed.last)
     }
 
     /// Whether the station is sure to have been in no run from `run` on.

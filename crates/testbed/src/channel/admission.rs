@@ -121,10 +121,23 @@ pub(crate) fn check(
         ));
     }
     let endpoint = &endpoints[id];
-    let run = Calendar::of(&hello.fleet).last_deadline(time).next_run();
+    let deadline = Calendar::of(&hello.fleet).last_deadline(time);
+    // Hardware that is on the air keeps its id until it has ended its last run, and the change has begun.
+    let has_ended = endpoint.told > Some(deadline)
+        || endpoint.told == Some(deadline) && endpoint.unconfirmed == 0;
+    let has_begun = |it: &Endpoint| {
+        it.hardware.epoch > it.hardware.joined && it.hardware.epoch >= hello.hardware.joined
+    };
+    let may_give_way = !endpoint.is_on_air() || has_ended && endpoints.iter().any(has_begun);
     match endpoint.boot {
         _ if is_other || endpoint.is_shut_out => Ok(Admission::Now),
-        _ if hello.hardware.outranks(&endpoint.hardware, run) => Ok(Admission::Now),
+        _ if may_give_way
+            && hello
+                .hardware
+                .outranks(&endpoint.hardware, deadline.next_run()) =>
+        {
+            Ok(Admission::Now)
+        }
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if endpoint.connection.is_some() => Err(format!(
             "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"
