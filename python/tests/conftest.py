@@ -128,10 +128,11 @@ class Camp:
         self.stations(0)
         self.catch_up(2)
 
-    def broker(self, settings: str = "allow_anonymous true") -> None:
+    def broker(self, settings: str = "allow_anonymous true") -> "Camp":
         Path("broker.conf").write_text(f"user root\nlistener {PORT} {HOST}\n{settings}\n")
         self.start("broker", "-c broker.conf", "mosquitto")
         self.logged("broker", " running")
+        return self
 
     def gateway(self, options: str = f"--mqtt {HOST}:{PORT}") -> str:
         """Starts one beside rover 0, and returns its page's address."""

@@ -125,8 +125,7 @@ def test_no_input_of_a_burst_is_lost(camp: Camp) -> None:
 
 def overflow_3_1_1(camp: Camp) -> list[int]:
     """Sends a burst of 1,500, waits for the alarm, and returns the keys that were taken."""
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     with proxy(refuses_5=True) as mqtt:
         url = camp.gateway(mqtt)
         camp.logged("gateway", "drops no topic")
@@ -203,8 +202,7 @@ def test_numbers_show_what_a_broker_has_lost(camp: Camp, lost: str) -> None:
 
 
 def test_a_backlog_as_long_as_the_usual_queue_is_an_alarm(camp: Camp, mqtt: str) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     crew.client.unsubscribe("quiet-mesh/#")
     camp.gateway(mqtt)
     camp.logged("gateway", "drops no topic")
@@ -243,8 +241,7 @@ def test_a_broker_that_ties_ids_to_logins_keeps_the_gateway_s_queue(camp: Camp, 
 
 
 def test_a_power_cut_that_the_broker_has_not_noticed_is_no_alarm(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     with proxy(hides_ends=True) as mqtt:
         camp.gateway(mqtt)
         camp.logged("gateway", "drops no topic")
@@ -258,8 +255,7 @@ def test_a_power_cut_that_the_broker_has_not_noticed_is_no_alarm(camp: Camp) -> 
 
 
 def test_a_broker_that_hangs_up_at_each_denial_serves_with_the_least_rights(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     with proxy(hangs_up_at_denials=True) as mqtt:
         url = camp.gateway(mqtt)
         camp.logged("gateway", "drops no topic")
@@ -270,8 +266,7 @@ def test_a_broker_that_hangs_up_at_each_denial_serves_with_the_least_rights(camp
 
 
 def test_an_idle_gateway_fills_no_subscriber_s_queue(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.gateway()
     camp.logged("gateway", "drops no topic")
     time.sleep(2)
@@ -294,8 +289,7 @@ def test_last_year_s_result_gives_way_though_its_clock_was_ahead(camp: Camp) -> 
 
 
 def test_what_a_broker_leaves_out_of_a_flood_is_fetched_in_its_order(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     crew.client.unsubscribe("quiet-mesh/#")
     camp.gateway()
     camp.logged("gateway", "drops no topic")
@@ -425,8 +419,7 @@ def test_known_issue_a_held_correction_with_no_date_stays_in_its_season(camp: Ca
 
 
 def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.gateway()
     camp.logged("gateway", "broker is connected")
     crew.send("input", '{"add": 5, "key": "a"}', retain=True)

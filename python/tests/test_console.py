@@ -32,8 +32,7 @@ def post(camp: Camp, url: str, options: str = "", key: str = "k") -> str:
 
 
 def test_only_the_operator_orders_and_sees_tallies(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     for name in ["reader", "operator"]:
         Path(name).write_text(name * 3)
     reader, operator = (f"--oauth2-bearer {it * 3}" for it in ["reader", "operator"])

@@ -33,8 +33,7 @@ def passes_promtool(metrics: str) -> bool:
 
 
 def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.play(2)
     camp.gateway()
     camp.play()
@@ -57,8 +56,7 @@ def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     assert_broker_gets_every_run(camp)
     camp.kill("gateway", "broker")
     camp.wipe_rover_0()
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     assert "rovers counted <small>in run 8" in camp.get(camp.gateway())
     until(lambda: {it for run in range(9) for it in heard.texts(f"{OWN}/runs/{run}")} >= reports)
 
@@ -69,8 +67,7 @@ def test_a_gateway_is_online_only_while_its_rover_answers(camp: Camp, fault: int
         until(lambda: heard.texts(f"{OWN}/online")[-1:] == [word])
         assert camp.subscribe().texts(f"{OWN}/online") == [word]
 
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.gateway()
     await_online("true")
     camp.processes["0"].send_signal(fault)
@@ -87,8 +84,7 @@ def test_a_gateway_is_online_only_while_its_rover_answers(camp: Camp, fault: int
 
 def test_online_expires_unless_it_is_renewed(camp: Camp) -> None:
     """A broker that crashes with its gateway publishes no will, and may have saved `true`."""
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.gateway()
     for count in [1, 2]:
         until(partial(lambda it: heard.texts(f"{OWN}/online") == ["true"] * it, count))
@@ -116,16 +112,14 @@ def test_a_broker_that_comes_back_empty_or_old_gets_every_result(camp: Camp) -> 
     camp.processes["broker"].send_signal(signal.SIGSTOP)
     camp.play(2)
     camp.kill("gateway", "broker")
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.gateway()
     heard.wait("result", run=6)
     assert_broker_gets_every_run(camp)
 
 
 def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     crew.send("input", '{"add": 1, "key": "retained"}', retain=True)
     camp.gateway()
     crew.wait(FATE, key="retained", error="retained", final=False)
@@ -156,8 +150,7 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
     camp.gateway()
     crew.wait(FATE, key="meanwhile", fate="queued")
     camp.kill("gateway", "broker")
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.stations(0)
     camp.gateway()
     until(lambda: camp.play() and str(crew.texts(FATE)).count('"delivered"'))
@@ -209,8 +202,7 @@ def test_a_gateway_that_is_behind_leaves_the_newest_run_retained(camp: Camp) -> 
         return {late.wait(topic)["run"] for topic in ["result", "rows"]}
 
     second = f"gateway fleet/station-3 --listen {HOST}:0 --mqtt {HOST}:{PORT}"
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.start("second", second)
     camp.play()
     old = {topic: heard.wait(topic, run=0) for topic in ["result", "rows"]}
@@ -228,8 +220,7 @@ def test_a_gateway_that_is_behind_leaves_the_newest_run_retained(camp: Camp) -> 
 
 
 def test_a_call_gets_its_own_answer_and_can_be_repeated_after_a_lost_disk(camp: Camp) -> None:
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.gateway()
     camp.logged("gateway", "broker is connected")
     gateway = Gateway(client := camp.subscribe().client, station=0, timeout=150)
@@ -291,8 +282,7 @@ def test_a_total_counts_once_whatever_is_lost_or_repeated(camp: Camp, way: str) 
         assert call.result()["counted"] >= amount
         return int(camp.play()["sum"])
 
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.gateway()
     sender: Sender = Station("fleet/station-0", timeout=150)
     if way == "broker":

@@ -17,8 +17,7 @@ ROVER = Path("fleet/station-0")
 @pytest.fixture
 def crew(camp: Camp) -> Subscriber:
     """Hears a gateway that is connected, after two runs."""
-    camp.broker()
-    crew = camp.subscribe()
+    crew = camp.broker().subscribe()
     camp.gateway()
     camp.play(2)
     crew.wait("rows", run=1)

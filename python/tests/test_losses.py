@@ -86,8 +86,7 @@ def test_a_lost_correction_that_got_no_answer_says_when_it_was_first_sent(tmp_pa
 
 
 def test_a_second_gateway_of_one_rover_leaves_the_broker_to_the_first(camp: Camp) -> None:
-    camp.broker()
-    heard = camp.subscribe()
+    heard = camp.broker().subscribe()
     camp.gateway()
     camp.logged("gateway", "broker is connected")
     second = f"gateway fleet/station-0 --state other --listen {HOST}:0 --mqtt {HOST}:{PORT}"

@@ -163,8 +163,7 @@ def test_a_new_sender_s_wait_for_the_broker_is_dated(
             camp.play()
         # The sender is back before the gateway.
         camp.processes["gateway"].send_signal(signal.SIGSTOP)
-        camp.broker()
-        crew = camp.subscribe()
+        crew = camp.broker().subscribe()
         line.reconnect()
         line.loop_start()
         time.sleep(2 * DATE_SECONDS)

@@ -13,8 +13,7 @@ fn has_alarm(site: &Site, words: &str) -> bool {
 
 #[test]
 fn aborts_in_a_row_are_counted_through_restarts() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     (1..4).for_each(|id| site.stop(id));
     for run in 1..=3 {
         site.play_through(run);

@@ -186,8 +186,7 @@ fn a_timely_reading_is_believed_after_a_line_became_slow_behind_the_greeting() {
 
 #[test]
 fn a_station_that_is_stopped_before_it_has_noted_a_deadline_notes_it_then() {
-    let mut site = Site::start(&rovers(3));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(3));
     // It is then as if the stop had come first.
     wait_until(|| std::fs::remove_file(site.file(0, "state/last-run")).is_ok());
     site.stop(0);

@@ -31,8 +31,7 @@ fn add_unkeyed(site: &Site, amount: u8) -> String {
 
 #[test]
 fn issued_keys_tell_the_inputs_that_a_rollback_kept_from_the_one_it_lost() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let before = add_unkeyed(&site, 1);
     site.back_up();
     let doomed = add_unkeyed(&site, 2);
@@ -51,8 +50,7 @@ fn issued_keys_tell_the_inputs_that_a_rollback_kept_from_the_one_it_lost() {
 
 #[test]
 fn an_input_from_well_before_a_restart_needs_no_key() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.control().set_cuts(&[vec![0]]).unwrap();
     site.start_stations([0]);
     site.play_through(1);
@@ -114,8 +112,7 @@ fn deliveries_are_counted_once_through_one_wipe_after_another() {
 
 #[test]
 fn a_receipt_from_many_runs_before_a_wipe_is_still_counted() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let ack = site.offer(0, 5, None).unwrap();
     site.play_through(5);
     site.restart_wiped(0);
@@ -127,8 +124,7 @@ fn a_receipt_from_many_runs_before_a_wipe_is_still_counted() {
 
 #[test]
 fn a_resumed_delivery_is_acknowledged_only_by_a_disk_that_has_that_very_input() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let receipt = site.offer(0, 5, Some("a")).unwrap().receipt;
     let resume = |amount| Delivery::resume(Submission::add(amount).key("a"), receipt.clone());
     let other = site.client(0).deliver(&mut resume(500), Duration::ZERO);
@@ -160,8 +156,7 @@ fn a_resumed_delivery_is_acknowledged_only_by_a_disk_that_has_that_very_input() 
 
 #[test]
 fn a_resumed_delivery_that_the_station_never_took_is_taken_at_once() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let site = Site::after_run_0(&rovers(4));
     let mut delivery = Delivery::resume(Submission::add(5), Receipt::unanswered(1));
     attend(&site, &mut delivery);
     assert_eq!(delivery.ack().map(|it| it.first_run), Some(1));
@@ -190,8 +185,7 @@ fn an_unanswered_input_is_sent_again_only_if_no_run_can_have_counted_it() {
 
 #[test]
 fn a_rollback_that_the_mesh_cannot_see_raises_the_alarm_when_a_client_asks() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.back_up();
     let mut delivery = Delivery::new(Submission::add(5));
     attend(&site, &mut delivery);
@@ -206,8 +200,7 @@ fn a_rollback_that_the_mesh_cannot_see_raises_the_alarm_when_a_client_asks() {
 
 #[test]
 fn a_station_with_no_clock_passes_off_no_run_as_the_latest() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     assert!(!site.client(0).latest_run().unwrap().stale);
     site.air = None;
     wait_until(|| site.client(0).latest_run().unwrap().stale);
@@ -236,8 +229,7 @@ fn a_fleet_whose_every_store_is_put_back_keeps_its_sum() {
 
 #[test]
 fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.start_stations([0]);
     site.play_to(1, site.timing().entry_slot);
     let first = site.offer(0, 5, None).unwrap().receipt;
@@ -298,8 +290,7 @@ fn a_repeat_needs_no_clock() {
 
 #[test]
 fn a_store_from_the_end_of_a_recovery_that_is_put_back_at_once_keeps_its_next_input() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.stop(0);
     site.start_stations([0]);
     site.add(0, 7, "while it recovers");
@@ -377,8 +368,7 @@ fn a_log_that_is_behind_damaged_or_gone_is_mended_from_the_store() {
 
 #[test]
 fn the_log_has_a_last_write_that_is_damaged_in_a_store_whose_head_a_power_cut_took() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.add(0, 1000, "the last");
     site.stop(0);
     let mut bytes = fs::read(site.folder(0).store()).unwrap();
@@ -396,8 +386,7 @@ fn the_log_has_a_last_write_that_is_damaged_in_a_store_whose_head_a_power_cut_to
 
 #[test]
 fn a_lost_reading_that_is_sent_again_does_not_go_over_a_newer() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let mut older = Delivery::new(Submission::set("priority", 10));
     attend(&site, &mut older);
     site.restart_wiped(0);
@@ -413,8 +402,7 @@ fn a_lost_reading_that_is_sent_again_does_not_go_over_a_newer() {
 
 #[test]
 fn a_delivery_that_a_second_process_has_resumed_goes_on_through_two_lost_logs() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let (submission, mut first) = (
         Submission::add(5).key("k"),
         Delivery::new(Submission::add(5).key("k")),
@@ -482,8 +470,7 @@ fn a_key_that_two_logs_took_counts_once_whichever_comes_back() {
     for (is_counted_first, has_receipt) in
         [(true, true), (true, false), (false, true), (false, false)]
     {
-        let mut site = Site::start(&rovers(4));
-        site.play_through(0);
+        let mut site = Site::after_run_0(&rovers(4));
         site.add(0, 5, "k");
         site.back_up();
         site.restart_wiped(0);
@@ -508,8 +495,7 @@ fn a_key_that_two_logs_took_counts_once_whichever_comes_back() {
 #[test]
 fn the_uncounted_inputs_of_another_log_s_store_are_listed_and_those_of_an_earlier_one_are_not() {
     for is_of_another_log in [false, true] {
-        let mut site = Site::start(&rovers(4));
-        site.play_through(0);
+        let mut site = Site::after_run_0(&rovers(4));
         let mut first = Delivery::new(Submission::add(500));
         attend(&site, &mut first);
         site.back_up();
@@ -587,8 +573,7 @@ fn a_folder_that_is_moved_or_put_back_whole_is_no_clone() {
 
 #[test]
 fn a_wait_on_a_lost_input_ends_with_a_mark_of_the_salt_that_another_s_resend_brings() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let first = site.offer(0, 5, Some("k")).unwrap().receipt;
     site.restart_wiped(0);
     site.play_through(1);
@@ -632,8 +617,7 @@ fn a_counted_correction_is_told_counted_in_the_next_season_to_a_client_with_no_n
 
 #[test]
 fn what_one_client_s_receipt_has_proven_is_told_to_a_client_with_an_older_one() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     let track = |site: &Site, receipt| {
         let client = site.client(0);
         client.track(receipt, Some("k"), 0, Duration::ZERO).unwrap()

@@ -141,6 +141,12 @@ impl Site {
         site
     }
 
+    pub fn after_run_0(roster: &Roster) -> Self {
+        let mut site = Site::start(roster);
+        site.play_through(0);
+        site
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

@@ -97,8 +97,7 @@ fn a_changed_or_later_identity_is_refused_by_name() {
 
 #[test]
 fn everything_is_private_even_in_a_careless_copy_at_a_long_path() {
-    let mut site = Site::start(&rovers(3));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(3));
     assert!(
         files(&site.path("fleet"))
             .iter()

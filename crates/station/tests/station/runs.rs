@@ -70,8 +70,7 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
 
 #[test]
 fn a_waiting_client_is_told_of_exclusion_and_then_of_the_count() {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     // A rover with no disk takes a run to get its row back.
     site.restart_wiped(0);
     assert_eq!(site.add(0, 5, "a"), 1);
@@ -190,8 +189,7 @@ fn no_frame_repeats_after_a_whole_folder_is_put_back_mid_run() {
 /// Rovers 0 to 2 are a quorum of four. They are started again once `harm` has been done to rover 0
 /// and `idle_runs` have passed. Returns whether they commit without the fourth.
 fn three_commit_after(idle_runs: u64, harm: fn(&Site)) -> bool {
-    let mut site = Site::start(&rovers(4));
-    site.play_through(0);
+    let mut site = Site::after_run_0(&rovers(4));
     site.back_up();
     site.add(0, 5, "a");
     site.play_through(2);
