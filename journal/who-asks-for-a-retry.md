@@ -48,7 +48,8 @@ Its first form drew every fault in every run. It passed 130 seeds, but two runs 
 | The greater text wins | None in the first 14 | 0 |
 | Equal drafts in the window | None in the first 14 | None in 24, so no test guards it |
 
-CI plays seeds 0 to 7 of the second form.
+CI plays seeds 0 to 7 of the second form. Seeds 0 to 123 passed once, with a retry in 780 of 1,488 runs.
+Of 192 runs with a flood of 1.5 km in mid-run, the same 3 were lost before and after the change.
 
 ## A stall in `fetching-book`
 
