@@ -7,7 +7,7 @@ Most rows meet that test. [Three do not](#rows-that-have-a-fix): each has a fix 
 
 | Row | Fix | Cost | Test |
 |---|---|---|---|
-| An image from a clock that ran ahead told that clock's aborts | Every start erases the aborts of any time that its log has not proven. We had [kept them](bugs/an-unproven-clock-left-inputs-unknown.md#aborts) for the sake of a rover that wakes out of reach, but only commits must be kept | That rover has `no-record` of its first runs, if it restarts before its clock is proven | `an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_at_once` |
+| An image from a clock that ran ahead told that clock's aborts | Every start erases the aborts of any time that its log has not proven. We had [kept them](bugs/an-unproven-clock-left-inputs-unknown.md#aborts) for the sake of a rover that wakes out of reach, but only commits must be kept | That rover has `no-record` of its first runs, if it restarts before its clock is proven. An abort that brought an order stays: a second reader saw that the first version erased it from the inbox | `an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort_at_once` |
 | A gateway that stalled in its turn published a record again | Records go on a second connection, whose client id all gateways share. Whoever takes a turn connects first, and the broker closes the other's connection | One more connection | `test_a_gateway_that_stalls_in_its_turn_…` |
 | Images of every relay undid committed runs with no alarm | A proposal already names the last run with members that it builds on. A rover that was counted in a later one raises an alarm | None on the air | `a_rover_reports_a_run_that_images_…` |
 | Two gateways answered a report under one pad. A stolen rover could see where they differed, and so who had records under way | Each window's answers have their own nonce, in four bytes that the epoch and the run gave up | None on the air | `two_gateways_answers_do_not_show_…` |

@@ -70,6 +70,12 @@ impl Outcome {
     pub fn load(run: Run, store: &dyn Store) -> Result<Option<Self>, StoreError> {
         load(store, Record::Outcome(run))
     }
+
+    /// Whether it stands although the clock is doubted. An order that it heard shows that others had the
+    /// same time, and is kept nowhere else.
+    pub fn is_witnessed(&self) -> bool {
+        self.decision.is_some() || !self.received.is_empty()
+    }
 }
 
 impl Decision {

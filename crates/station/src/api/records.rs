@@ -255,7 +255,7 @@ pub(super) fn saved_report(
     taken_back_from: Option<Run>,
 ) -> Result<RunReport, StoreError> {
     let is_taken_back = taken_back_from.is_some_and(|first| run >= first);
-    let outcome = Outcome::load(run, store)?.filter(|it| it.decision.is_some() || !is_taken_back);
+    let outcome = Outcome::load(run, store)?.filter(|it| it.is_witnessed() || !is_taken_back);
     let note = outcome.as_ref().map(|_| store.last_note(run..=run));
     let (_, note) = note.transpose()?.flatten().unwrap_or_default();
     let mut report = match outcome {

@@ -36,7 +36,7 @@ impl DiskStore {
     pub(super) fn frame_of(&self, notes: &Notes) -> Result<Frame, StoreError> {
         let (mut frame, mut from) = (Frame::default(), notes.taken_back_from);
         while let Some(run) = from.map_or(Ok(None), |it| self.first(Record::Outcome(it).key()))? {
-            if Outcome::load(run, self)?.is_some_and(|it| it.decision.is_none()) {
+            if Outcome::load(run, self)?.is_some_and(|it| !it.is_witnessed()) {
                 frame.push(Record::Outcome(run).key(), &[]);
                 frame.push((NOTES, run), &[]);
             }
@@ -72,4 +72,26 @@ impl DiskStore {
         let note = last.map(|(run, note)| note.map(|it| (run, it))).transpose();
         Ok(note.map_err(|error| Fault::Damaged(error.to_string()))?)
     }
+}
+
+#[test]
+fn a_doubted_abort_is_erased_unless_it_brought_an_order() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let store = DiskStore::open(super::FileVolume(dir.path().join("store")), "fleet").unwrap();
+    for (run, received) in [(4, vec!["mayday".into()]), (5, Vec::new())] {
+        let outcome = Outcome {
+            run,
+            received,
+            ..Outcome::default()
+        };
+        let bytes = serde_json::to_vec(&outcome).unwrap();
+        store.save(&vec![(Record::Outcome(run), bytes)]).unwrap();
+    }
+    let notes = Notes {
+        runs: Vec::new(),
+        taken_back_from: Some(4),
+    };
+    store.save_noted(&Vec::new(), &notes).unwrap();
+    let kept = [4, 5].map(|run| Outcome::load(run, &store).unwrap().is_some());
+    assert_eq!(kept, [true, false]);
 }
