@@ -84,7 +84,7 @@ fn a_doubted_abort_is_erased_unless_it_brought_an_order() {
             received,
             ..Outcome::default()
         };
-        let bytes = serde_json::to_vec(&outcome).unwrap();
+        let bytes = Record::Outcome(run).encode(&outcome);
         store.save(&vec![(Record::Outcome(run), bytes)]).unwrap();
     }
     let notes = Notes {
