@@ -37,7 +37,7 @@ pub(super) fn absence(
     let (cause, why) = match () {
         _ if report.is_some_and(|it| Some(it.moment.run) >= last_run) => (
             "reporting",
-            "It is on, since it has reported: a rover that has just started, or lost its disk, sits a run out".to_owned(),
+            "It is on, since it has reported. A start or a lost disk can cost it one run: if it misses more, look at its alarms".to_owned(),
         ),
         _ if let Some((percent, run)) = battery => (
             "battery",
