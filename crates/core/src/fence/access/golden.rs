@@ -48,6 +48,7 @@ fn pin_layout(name: &str, layout: &Layout) {
             layout.echo_slot(it),
         )
     };
+    // These must never change, since rovers go by the counts that their class has stored.
     pin_hash(
         &format!("{name}-slots"),
         &Vec::from_iter(stations().map(slots)),

@@ -68,7 +68,8 @@ pub(super) struct Waves {
     pub beacon_turns: Vec<u64>,
     /// How far each station is from the centre, along the fence.
     pub depths_m: Vec<f64>,
-    /// The same from the middle, which is the centre unless no listener is near it.
+    /// The same from the middle, which need not be the centre. Slots are given out in this order, and rovers go by
+    /// the counts that their class has stored. So it must never change for a fence.
     pub from_middle_m: Vec<f64>,
     /// The slots in which news goes from the centre to the furthest.
     pub crossing: usize,
@@ -89,7 +90,11 @@ impl Waves {
             Some(other) if other.pace > best.pace => other,
             _ => best,
         };
-        OTHER_STARTS.iter().fold(waves(0.0), better)
+        let first = waves(0.0);
+        Waves {
+            from_middle_m: first.from_middle_m.clone(),
+            ..OTHER_STARTS.iter().fold(first, better)
+        }
     }
 
     fn with(
