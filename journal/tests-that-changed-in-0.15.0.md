@@ -300,4 +300,4 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `in-force`, again | A run counts as late only from the one after its parent's first commit. No earlier run could have had the change, and the parent answers for its own lateness. Before, one late change was held against the theft behind it too |
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
 | `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |
-| The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
+| The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). Those of their slots are as before. The unit test of a grant names `REPEATED - 1` where it had that number, 239 |

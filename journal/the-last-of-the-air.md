@@ -44,6 +44,32 @@ Any change of the timetable draws other frames to lose. Three tests failed, and 
 - **An announcement from a guard at the fence's end took three runs,** on two seeds of four. Its neighbours delivered it to each other before the root had it, and then none handed it in. A delivery now counts only from nearer the root. None of six seeds then failed.
 - **A cell on a flood's far shore stayed shut,** which left out 6 rovers of 521. It needs nearly every cover that it has left. It opened again when the roll call's order was taken back, so **that test is still marginal.**
 
+## Floods on the root
+
+`phases --seed 74000 --fleets 1 --runs 6 --loss 0.1 --mid-run --flood 1500` is far worse than the five grounds after it, with and without these changes. It is not mended.
+
+| Runs | What happens | Cause |
+|---|---|---|
+| 2 and 4 | Nothing commits | The flood takes the root before the gather. In run 2 the detour hangs on one link of 1.8 km, which loses a tenth of its frames |
+| 0 | A third are left out | The same, and then the root's stand-in dies |
+| 1 | A third are left out, all east of the root | The root and eight neighbours have missed run 0. Our guess is that an acceptor further west proposes, and the pool cannot bring it so many rows |
+| 5 | Nothing commits | A break, with no quorum on either side |
+
 ## Each figure and its floor
 
-[Lending](lending-a-listener-s-slots.md#above-the-floor) and [the crossings](quick-crossings.md#the-floor) have the floors.
+Air and relays are from 18 grounds, of seeds 74000 and 76000 on. Members are from the first six, with 5% down and a tenth of frames lost.
+
+| | Required | Measured | Floor | What stands between |
+|---|---|---|---|---|
+| Relays | 200 | 191 to 200 | 168 | [Guards against deaf posts](the-thinner-fence.md#the-floor) |
+| Their air, s | 0.95 | 0.930 to 0.944 | 0.36 | 0.26 s of contests, for camps with one cell and for luck. 0.20 s of [crossings](quick-crossings.md#the-floor), and 0.10 s of [roll call, raises and echoes](lending-a-listener-s-slots.md#above-the-floor) |
+| Air on 11 colours, s | 0.75 | 0.714 to 0.729 | About 0.3 | The same, with 0.13 s of contests |
+| A relay on the air there, s | 0.65 | 0.62 | Not worked out | It covers in nearly every slot of an open cell, and listens through every crossing |
+| Air on `sx1262-sf5`, s | 50 | 48.6 to 49.7, on 261 to 272 relays | Not worked out | Crossings are 24 s and contests 14. A slot has 3.4 ms of overhead, and a frame at most 255 bytes |
+| Relays under 15% shadowing | 260 | 253 to 258 | 224 | The same guards |
+| Members | 99.3% | 99.7% | | Rovers that no cell serves |
+| In camps of 40 | 98.5% | 99.1% | | The same, and camps with one cell |
+| With a bad batch | 97% | 97.6% | | Rovers that no cell serves |
+| That on 11 colours | 98% | 98.3% | | The same |
+
+**Other kinds of ground miss.** With a side canyon, six grounds took 193 to 204 relays and 0.93 to 1.15 s. Hairpins took 1.01 s and a floor of 300 m 0.98 s with 16 contests, and now take 22. No real river was played again.
