@@ -114,6 +114,27 @@ fn a_third_or_fourth_start_with_no_commit_between_is_a_member_at_once() {
 }
 
 #[test]
+fn so_is_a_rover_that_takes_a_dated_input_in_each_run_that_it_misses() {
+    let mut fleet = Fleet::new();
+    fleet.restart(X);
+    fleet.play(1);
+    for nth in 0..6 {
+        let unanswered = Some(fleet.next_run());
+        fleet
+            .offer(Input {
+                unanswered,
+                ..by(1).key(nth.to_string())
+            })
+            .unwrap();
+        while nth == 0 && !fleet.0[X].node.status().voted {
+            fleet.0.step(&mut ());
+        }
+        fleet.miss_a_run();
+    }
+    assert_eq!(fleet.play(1), 106);
+}
+
+#[test]
 #[should_panic(expected = "it sits the run out")]
 fn known_issue_a_fifth_start_is_too() {
     assert!(is_a_member_after(4), "it sits the run out");

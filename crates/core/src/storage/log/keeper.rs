@@ -49,6 +49,8 @@ pub(crate) struct Keeper {
     pub row_early_until: Run,
     /// Whether its last entry has the tallies of a season that is over, and so must not count.
     pub sits_out: bool,
+    /// The last run that this start has entered as the granted owner, under whichever salt.
+    pub entered_as_owner: Option<Run>,
 }
 
 /// What has happened at the node. Each step waits its turn for the disk.
@@ -119,6 +121,7 @@ impl Keeper {
             is_overflowing: false,
             row_early_until: 0,
             sits_out: false,
+            entered_as_owner: None,
         };
         keeper.claim_after(None, is_first);
         keeper
@@ -171,6 +174,7 @@ impl Keeper {
         let owned = stints
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
+        let owned = owned.map(|it| it.last).max(self.entered_as_owner);
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
         // It names the earlier starts that may have been counted, for all the snapshot says.
         // A log that has no commit to begin from names none, or it would match any claim with that salt.
@@ -190,7 +194,7 @@ impl Keeper {
         let mut basis = Basis {
             is_owner: term.is_some(),
             owned: owned.map_or(0, |it| {
-                claim::owned([commits, count(snapshot.run())], it.last + 1, run)
+                claim::owned([commits, count(snapshot.run())], it + 1, run)
             }),
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier: Default::default(),
@@ -254,6 +258,7 @@ impl Keeper {
                 let epoch = self.fleet.epoch();
                 (self.log).go_back(time.next_run(), Stamp { epoch, run }, edit)?;
                 self.claim_after(time.run(), false);
+                self.entered_as_owner = None;
             }
             Step::DoubtUntil(run) => self.log.early_until = self.log.early_until.max(run),
             Step::Enter(run) => self.enter(run, edit)?,
@@ -280,6 +285,9 @@ impl Keeper {
             _ => Some(log.values_in(run)),
         };
         self.sits_out = values.is_none();
+        if self.granted.is_some() && self.standing.term().is_some() {
+            self.entered_as_owner = Some(run);
+        }
         (log.entered, log.entry) = (Some(run), values.unwrap_or(log.values_in(run)));
         match log.stints.last_mut() {
             Some(it) if (it.writer, it.epoch) == (writer, epoch) => it.last = run,
