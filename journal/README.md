@@ -40,6 +40,8 @@ Older entries use older words, which the first of these lists.
 | [Who asks for a retry](who-asks-for-a-retry.md) | Reports and proposals travel alike, and no relay asks on its snapshot's account | Stands |
 | [A field lead's day](a-field-lead-s-day.md) | What was sent against what base camp held, under faults, and seven mends | Record |
 | [A newcomer on 0.15.0](a-newcomer-on-0.15.0.md) | Where the manual lost a first reader, as a field lead and as a developer, and the mends | Record |
+| [A season's first run](a-season-s-first-run.md) | A rover works out what it carries into a new season, and is counted at once | Stands |
+| [Two hundred seasons](two-hundred-seasons.md) | Each failure of new seasons and of the search, its cause and its mend | Record |
 | [A firmware for two thousand](a-firmware-for-two-thousand.md) | A roster in runs, one copy of the snapshot's bytes, and pulses that are counted in a sleep | Stands. 2,000 do not fit yet |
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [The thinner fence](the-thinner-fence.md) | Even listeners, guards in pairs, more reach and more colours: under 200 relays for 280 | Stands |

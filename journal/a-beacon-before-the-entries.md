@@ -48,6 +48,6 @@ A child that could commit in place of its parent would end all rivalry, but it c
 
 ## What is left
 
-- Every rover sits out its first run of a season, since only that commit tells it what the old season counted. One with no entry in doubt could work that out alone, but its entry has no bit to say so.
+- Every rover sits out its first run of a season, since only that commit tells it what the old season counted. One with no entry in doubt could work that out alone, but its entry has no bit to say so. [It needed none](a-season-s-first-run.md).
 - With no fence the beacon stays at the end of the run.
 - On a real clock the changeover has three quarters of a save, and the time until the invitations. That was not measured on a card.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use quiet_mesh_core::Catalog;
+use quiet_mesh_station::{Folder, hand_announcement};
 use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
@@ -132,6 +134,35 @@ fn new_hardware_is_silent_and_takes_no_input_until_it_hears_that_its_change_is_i
         fleet.result(0, run)["count"] == ROVERS
     });
     add(&fleet).unwrap();
+}
+
+#[test]
+fn neither_a_spare_nor_retired_rovers_take_the_channel_from_the_stations_that_play() {
+    let mut fleet = in_the_field();
+    let is_refused = |fleet: &Fleet, folder| {
+        let status = crate::common::json(fleet.dir(), &format!("status {folder}"));
+        status["radio"] == "refused"
+    };
+    fleet.run("fleet replace fleet 3 --via fleet/station-5");
+    fleet.run("steer air cut 5");
+    fleet.play(2..=5);
+    fleet.switch_on_in("fleet/epoch-1/station-3", 100, "air");
+    wait_until(|| is_refused(&fleet, "fleet/epoch-1/station-3"));
+    fleet.stations.retain(|id, _| ![5, 100].contains(id));
+    fleet.erase("fleet/epoch-1");
+    fleet.make("later", "fleet", 7, "--retire 1 --retire 2");
+    fleet.give(
+        [0, 3, 4, 6, 7]
+            .into_iter()
+            .chain(ROVERS..fleet.scenario().stations.len()),
+        "later",
+    );
+    fleet.play(6..=7);
+    fleet.stations.retain(|id, _| !(1..ROVERS).contains(id));
+    [1, 2].into_iter().for_each(|id| fleet.switch_on(id));
+    wait_until(|| is_refused(&fleet, "fleet/station-1") && is_refused(&fleet, "fleet/station-2"));
+    fleet.play_through(8);
+    assert_eq!(fleet.result(0, 8)["count"], 1);
 }
 
 #[test]
@@ -334,6 +365,20 @@ fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_
     assert!(command.0.wait().unwrap().success());
     fleet.run("steer air heal");
     fleet.play_until(run + 1..30, |run| fleet.result(0, run)["sum"] == 255 - 8);
+}
+
+#[test]
+fn a_command_that_died_before_it_told_the_station_of_its_change_is_finished_by_the_next() {
+    let fleet = in_the_field();
+    let (theft, lost) = ("fleet stolen fleet 3", "fleet/station-5");
+    wait_until(|| fleet.status(5)["last_run"] == 1);
+    fleet.run(&format!("{theft} --via {lost}"));
+    fleet.run("steer air cut 5");
+    let bytes = fs::read(fleet.dir().join("fleet/epoch-1/announcement")).unwrap();
+    let folder = Folder::new(fleet.dir().join("fleet/station-0"));
+    hand_announcement(&folder, &bytes, &Catalog::default()).unwrap();
+    fleet.run(&format!("{theft} {VIA}"));
+    assert_eq!(fleet.status(0)["next_epoch"]["epoch"], 1);
 }
 
 #[test]

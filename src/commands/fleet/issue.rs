@@ -43,6 +43,10 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
         let target = change.target();
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
         let mut via = Via::open(&target.via, &folders, catalog)?;
+        // A command may have died between giving the station a change and telling it so.
+        if via.pending.is_some() && via.holds_it_alone && !target.dry_run {
+            via.folder.client().reload()?;
+        }
         via.is_passed_over =
             passed_over.is_some() && passed_over == via.pending.as_ref().map(Roster::serial);
         // One that has just caught up with a rival is with its fleet again after a run.

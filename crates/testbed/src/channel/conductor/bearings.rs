@@ -29,8 +29,11 @@ pub(super) const PEERS_ANSWER: Duration = Duration::from_secs(1);
 impl Conductor {
     /// Plays on for the folder's fleet, so that the clock needs no station to move.
     pub fn resume(&mut self) -> Result<()> {
+        // An earlier release's timing may be unreadable, but its roster may have grown.
         let saved = self.resolver.stage().folder.fleet();
-        self.take_in(saved.as_ref().map_or(0, |it| it.timing.stations), &[], 0);
+        let raw: Option<serde_json::Value> = self.resolver.stage().folder.read(FLEET);
+        let stations = raw.and_then(|it| it["timing"]["stations"].as_u64());
+        self.take_in(stations.unwrap_or(0) as usize, &[], 0);
         if let Some(fleet) = saved.filter(|it| self.can_play(it)) {
             self.adopt(fleet)?;
             self.restarted = Some(self.endpoints.now);
