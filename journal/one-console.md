@@ -64,7 +64,7 @@ Reports, records and urgent messages [came later](records-at-base-camp.md).
 
 `console.mjs` passed with 800 rovers on 998 real processes, in 8 minutes on six shared cores. That is too long for CI, and `ROVERS=800 .ci/steps/live-page` plays it. The screenshots and a profile at a phone's width showed three faults:
 
-- Rovers were drawn in the order of their ids, so a missing one could lie under the others and lose its name. It is now drawn last.
+- A rover with an alarm or a low battery was drawn in the order of its id, so it could lie under the others. It is now larger and on top. The first guess was that missing rovers had this fault too, but their test passed without the fix.
 - "799 of 800" took two lines.
 - The map asked for its own size once for each mark, which laid the page out again. Six zooms took 23 layouts and 0.34 s of CPU, and now take 6 and 0.27 s.
 

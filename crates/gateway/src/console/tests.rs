@@ -152,17 +152,16 @@ fn a_break_shows_who_was_heard_on_this_side_until_the_next_result() {
 }
 
 #[test]
-fn a_missing_rover_is_drawn_above_the_others_and_a_planned_place_is_called_that() {
+fn rovers_that_need_the_crew_are_drawn_on_top_and_a_planned_place_is_called_that() {
     let camp = &mut Camp::new();
     camp.setting.starts = (0..6).map(|id| (id, Default::default())).collect();
     camp.commit(0, &[4], 10);
-    let console = camp.console(0, 0, 0);
+    let mut console = camp.console(0, 0, 0);
+    console.rovers[5].report = from_value(json!({"run": 0, "alarms": ["disk"]})).unwrap();
     let page = camp.page(&console);
-    let top = page.rsplit("<g class=\"mark ").next().unwrap();
-    assert!(
-        top.starts_with("planned missing")
-            && top.contains("Missing. The plan starts it at 0, 0 m.")
-    );
+    let marks = Vec::from_iter(page.rsplit("<g class=\"mark planned "));
+    assert!(marks[0].contains("Missing. The plan starts it at 0, 0 m."));
+    assert!(marks[1].starts_with("low"));
 }
 
 #[test]
