@@ -11,6 +11,9 @@ And [16 contests](lending-a-listener-s-slots.md) counted fewer of a full camp th
 | The start alone moves the pace by up to 4 | 0.2 s a point on LoRa | The same | |
 | The most exposed post stood on its listener's spot, so "behind it" had no direction. The placer stacked ten guards there, and each answered every roll | 50 ms, on 1 ground of 54 | That guard goes north | 8 relays fewer, and 0.73 s |
 | The first block of raises carried the naming, which needs only two | 5 ms, and 0.55 s on LoRa | It has a short frame | |
+| Two searches of the placer differ by about three relays | 201 and 202 relays, on 2 grounds of 51 | A fence of 201 to 205 is searched for up to three more times | 198 on both |
+
+The first build also gave out the slots from the new middle. A reader saw that rovers go by the counts which their class has stored, so an upgraded fleet could have counted nobody. Their pins had changed, and we had recorded them again without asking why.
 
 We had guessed at a tight bend. What lost:
 
@@ -25,6 +28,7 @@ We had guessed at a tight bend. What lost:
 A cell hears one frame in about 7.4 slots whatever its crowd, so only more slots help. Each fence of over 11 colours now takes up to the 22 contests in which one cell has time for a camp.
 A run that is under 0.95 s stays so, which gives the default 19. That threshold is the requirement, and has no other merit. A run that is over it already, as on rough ground or with `orders`, takes all 22.
 A fence of 11 colours or fewer takes none, since 0.75 s and 50 s leave no room. So **LoRa's camps are counted no better.**
+It costs 10,000 rovers 0.13 s, and an LR2021 a sixth more air and a quarter more of a relay's energy.
 
 Members in camps of 40, in 48 runs on six new grounds, with 5% down and a tenth of frames lost:
 
