@@ -301,5 +301,28 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
 | `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |
 | The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). Those of their slots are as before. The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
-| The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
 | A season's crew, again | **It now takes no hardware away before its change has begun,** and makes no other change of that id meanwhile. The manual says that a change is not in force until a run has committed it. In seed 170004014 the crew removed a rover whose replacement was still a command, just after every relay had been wiped. Runs then wait for that rover, as the promises say, and only `fleet force` goes on. New hardware is still switched on up to three runs early |
+
+### A reading of the last changes
+
+A model that wrote none of them read the changes to code and tests from b9666191 to 6800b6d2, and ran nothing. The urgent orders' test beside a break is word for word as it was before it became a known issue. No passing test became a known issue, and every deleted test goes on under another name or as a case of another.
+
+It found these in the product:
+
+| What | State |
+|---|---|
+| **An upgraded fence could have counted no rover.** Waves from another middle also changed the order in which slots are given out. Relays count the slots anew, and rovers go by the counts that their class has stored. Both pins of slots had changed, and were recorded again with the rest | Mended in 5bf580e3. The pins are those of b9666191 again |
+| A restart before the clock was proven erased aborted runs, with the urgent orders that they had brought | Mended in 3785ca9d |
+| If the root lacks an announcement, a relay that holds any enters as a holder. So with two rivals the proposer can name one that no quorum holds, and that run aborts | Open. It costs a run, and no answer |
+
+It found no wrong count in a season's first run. These tests and judges are weaker:
+
+| What | Has a row | The edit that restores it |
+|---|---|---|
+| A season's crew waits for a change to begin before it takes hardware away. That changed the workload after a seed had failed | Yes | Play the old crew too, and have it use `fleet force` |
+| `in-force`, `orders` and `told-refused` each excuse one more case | Yes | None, if the rows' reasons hold. It found no fault in them |
+| Three tests of slow algorithms no longer keep real time, so a bounded wait for the algorithm passes them | Yes | Keep one on the real clock among the deep checks |
+| A relay no longer asserts that a whole proposal stays, since it may now give one up for the text of its own acceptors. The planted bug of that name now acts only at rovers | No | Plant a relay that gives up its own acceptors' text |
+| The judges excuse a rover that sits out a season's first run. The known issues say so, and the page of promises does not | In part | Name that case under Progress |
+
+Two constants are fitted to required figures: `AIMED_AIR_SECONDS` ends the contests just under 0.95 s, and `JUST_TOO_MANY` searches again only for a fence of 201 to 205 relays. Those two figures therefore show no margin of the design.
