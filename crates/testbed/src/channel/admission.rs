@@ -128,7 +128,9 @@ pub(crate) fn check(
     let has_begun = |it: &Endpoint| {
         it.hardware.epoch > it.hardware.joined && it.hardware.epoch >= hello.hardware.joined
     };
-    let may_give_way = !endpoint.is_on_air() || has_ended && endpoints.iter().any(has_begun);
+    let is_replacement = hello.hardware.joined > endpoint.hardware.joined;
+    let may_give_way =
+        !is_replacement || !endpoint.is_on_air() || has_ended && endpoints.iter().any(has_begun);
     match endpoint.boot {
         _ if is_other || endpoint.is_shut_out => Ok(Admission::Now),
         _ if may_give_way
