@@ -206,13 +206,21 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
             yield f"{what} told wrongly", "progress", false_record
     if fence:
         joined = [it for it in record.events if joined_in(it)]
-        few = min(joined, key=lambda it: len(joined_in(it)))
-        # Only that run is then owed, so no other makes up its share.
-        dark = changed(
-            lambda it: aborted(it) if it["type"] == "outcome" and it["run"] == few["run"] else it
-        )
-        others = [it for it in joined if it is not few]
-        dark.events = [it | {"stations": []} if it in others else it for it in dark.events]
+
+        def aborting(few: Line) -> Record:
+            """Only that run is then owed, so no other makes up its share."""
+            dark = changed(
+                lambda it: (
+                    aborted(it) if it["type"] == "outcome" and it["run"] == few["run"] else it
+                )
+            )
+            others = [it for it in joined if it is not few]
+            dark.events = [it | {"stations": []} if it in others else it for it in dark.events]
+            return dark
+
+        # A break can also leave few joined, but while lost disks keep that run from being owed.
+        nights = [aborting(it) for it in joined if 2 * len(joined_in(it)) < len(rovers)]
+        dark = max(nights, key=lambda it: verify(it).figures["commits owed"])
         yield "an abort while most rovers are off", "progress", dark
         wipe |= {"at": {"run": 0, "slot": 0}, "stations": list(rovers)}
         undone = changed(
