@@ -327,3 +327,4 @@ It found no wrong count in a season's first run. These tests and judges are weak
 | The judges excuse a rover that sits out a season's first run. The known issues say so, and the page of promises does not | In part | Name that case under Progress |
 
 Two constants are fitted to required figures: `AIMED_AIR_SECONDS` ends the contests just under 0.95 s, and `JUST_TOO_MANY` searches again only for a fence of 201 to 205 relays. Those two figures therefore show no margin of the design.
+| A season's `in-force` and `told-counted`, and its crew | **Looser, since they were wrong.** The repeat of a move that is in force was blamed for the first one's late start, which is still judged. A correction that shut-out hardware refused has no date, so the new hardware may count it in a later season. The crew begins a round by hand only once new hardware has taken over: it had given the keys to a stolen relay |

@@ -87,6 +87,8 @@ class Crew:
         can_visit = not any(
             it.fault in ("pause", "sleep", "full-disk", "image") for it in site.machines
         )
+        new = (it for _, machines in self.epochs.values() for it in machines)
+        can_visit &= all(it.has_clients for it in new)
         return not self.open and is_over and (kind != "by-hand" or can_visit)
 
     def later(

@@ -25,7 +25,9 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
     for change in record.changes:
         # A command that waited has signed at some time since it was last seen to wait.
         since = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
-        judge_start(record, change, since, verdict)
+        # The repeat of a change that is in force gives its station nothing to pass on.
+        if change["since"] <= max(since, change["began"]):
+            judge_start(record, change, since, verdict)
         if since := change.get("waited_until"):
             # What befell a theft during its wait excuses nothing beyond the third run after that.
             runs = (it for it in count(math.ceil(since)) if not record.rests_in(it))

@@ -37,7 +37,9 @@ def may_count(record: Record, request: Line, answer: Line) -> bool:
 def stays_in_season(record: Record, correction: Line, season: int) -> bool:
     """A correction goes on into a later season only with inputs of the old one that cover it."""
     remarks = (it for it in record.of_type["remark"] if it["key"] == correction["key"])
-    heard = [*record.answers[correction["key"]], *(it for it in remarks if "safe to" in it["text"])]
+    # Hardware that is shut out has not taken it, and gives it no date.
+    taken = (it for it in record.answers[correction["key"]] if it.get("error") != "shut-out")
+    heard = [*taken, *(it for it in remarks if "safe to" in it["text"])]
     if all(it["at"] >= season for it in heard):
         return True
     cover = 0
