@@ -300,6 +300,7 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `in-force`, again | **Looser, since it was wrong.** A run counts as late only from the one after its parent's first commit. No earlier run could have had the change, and the parent answers for its own lateness. Before, one late change was held against the theft behind it too |
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
 | The control `an abort while most rovers are off` | It falsified the run with the fewest rovers joined. On the new timetable that was a tie, and the first was owed nothing, since every relay had just lost its disk. It now takes the run with most owed among those with under half joined. The judge is unchanged |
+| The planted bug `a station that gives up a whole proposal` | It had come to act only at rovers, where a second guard hid it. It is now planted in a relay's choice of text, and the same test catches it |
 | `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |
 | The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). Those of their slots are as before. The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
 | A season's crew, again | **It now takes no hardware away before its change has begun,** and makes no other change of that id meanwhile. The manual says that a change is not in force until a run has committed it. In seed 170004014 the crew removed a rover whose replacement was still a command, just after every relay had been wiped. Runs then wait for that rover, as the promises say, and only `fleet force` goes on. New hardware is still switched on up to three runs early |
