@@ -80,6 +80,33 @@ On another such machine, `demo` of the first census, 59a51f1, took 33.8, 32.8 an
 
 A client and a station now lay out only their own options. That took about a tenth off the CPU of `submit`, and little of its time.
 
+## Again, after the last changes
+
+The timetable then gained contests, and the placer may search again. So 10e4b8e7's `benches/commands` played both release builds in turn, on 32 idle cores and new seeds, with no warm-up. No run is left out.
+**Of the commands' costs, only the run of 800 meets its aim by the median.**
+
+| Seeds 77411, 77412, 77413 | c9ba2492 | 10e4b8e7 | Ratio | Asked |
+|---|---|---|---|---|
+| CPU of four simulated runs of 800, seconds | 5.9, 6.3, 5.6 | 2.7, 3.0, 2.9 | 0.46, 0.48, 0.52 | 0.5 |
+| Of two runs of 10,000, on four threads | 149, 127, 125 | 79, 70, 61 | 0.53, 0.55, 0.49 | 0.5 |
+| Their air, seconds | 3.57, 3.68, 3.84 | 2.71, 2.73, 2.71 | 0.76, 0.74, 0.71 | 2.5 s |
+| Their relays | 1,383, 1,380, 1,384 | 979, 981, 986 | 0.71 | 1,100 |
+| `demo`, seconds | 10.5, 13.7, 11.1 | 6.8, 6.3, 6.7 | 0.64, 0.46, 0.60 | 0.5 |
+| Its CPU | 77, 92, 84 | 46, 44, 43 | 0.59, 0.47, 0.51 | 0.5 |
+| `plan`, seconds | 7.0, 8.4, 6.8 | 3.2, 2.6, 2.3 | 0.45, 0.30, 0.34 | 2 s |
+| Its CPU | 23, 23, 21 | 24, 12, 11 | 1.05, 0.54, 0.51 | |
+| `submit --key`, the mean of 1,000 in ms | 5.3, 5.1, 5.6 | 6.9, 4.9, 5.1 | 1.30, 0.95, 0.91 | 4.4 ms |
+
+| Seeds 77414, 77415, 77416, on another such machine | 59a51f1 | 10e4b8e7 | Ratio |
+|---|---|---|---|
+| `demo`, seconds | 35.6, 32.8, 33.0 | 6.9, 6.2, 6.0 | 0.19, 0.19, 0.18 |
+| Its CPU | 256, 248, 238 | 46, 43, 40 | 0.18, 0.17, 0.17 |
+
+`check` passed all 12 simulations and all 12 demos. Every `plan` and `submit` exited with 0, and their output was not judged.
+
+The machine's cores waited 7 s for their host in 10e4b8e7's first round, and 8 s in c9ba2492's second. In the other rounds they waited 2.2 s at most.
+That may account for the `submit` of 6.9 ms, and for the only ratios of `demo` under a half. Why `plan` took twice the CPU on the first seed was not traced.
+
 ## Pushing it
 
 `benches/full-size one 9403 10150 8` played **11,193 stations as processes** at a1ff3ac8, on 32 cores with their folders in memory: 181 s, 3,069 s of CPU and 55 GiB. A run with everyone on took 25 to 27 s.
