@@ -28,7 +28,7 @@ We had guessed at a tight bend. What lost:
 A cell hears one frame in about 7.4 slots whatever its crowd, so only more slots help. Each fence of over 11 colours now takes up to the 22 contests in which one cell has time for a camp.
 A run that is under 0.95 s stays so, which gives the default 19. That threshold is the requirement, and has no other merit. A run that is over it already, as on rough ground or with `orders`, takes all 22.
 A fence of 11 colours or fewer takes none, since 0.75 s and 50 s leave no room. So **LoRa's camps are counted no better.**
-It costs 10,000 rovers 0.13 s, and an LR2021 a sixth more air and a quarter more of a relay's energy.
+It costs 10,000 rovers 0.13 s in `phases`, and 0.18 s on a generated canyon, which goes from 2.53 to 2.71 s and so misses the required 2.5 either way, and an LR2021 a sixth more air and a quarter more of a relay's energy.
 
 Members in camps of 40, in 48 runs on six new grounds, with 5% down and a tenth of frames lost:
 
