@@ -57,6 +57,7 @@ Older entries use older words, which the first of these lists.
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The old cases on 0.15.0](the-old-cases-on-0.15.0.md) | 248 cases against earlier releases were played again, and which set-ups have gone | Record |
+| [The check from outside on 0.15.0](the-check-from-outside-on-0.15.0.md) | Real processes under faults, once with 800 rovers, judged by a checker of its own, and all 303 old cases | Record |
 | [A change is a commit](a-change-is-a-commit.md) | A proposal names a command, and nothing that goes over the air begins by the clock | Stands |
 | [A beacon before the entries](a-beacon-before-the-entries.md) | A station that was away joins the run whose beacon it hears. Two leaks, a night with no disks, and a theft behind another change | Stands |
 | [Relays that vote](relays-that-vote.md) | The fixed stations vote, and save the sealed proposal first. What a model check found, and how the vote passes to and from a fence | Stands |
