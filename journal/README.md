@@ -83,6 +83,7 @@ Older entries use older words, which the first of these lists.
 | [Reports](reports.md) | The window is the run played again, and base camp answers in two bits a rover | Stands |
 | [Records and urgent messages at base camp](records-at-base-camp.md) | A window is one transaction, a retained record is its own cursor, and two gateways take turns | Stands |
 | [What no design can tell apart](what-no-design-can-tell-apart.md) | Each loss or wrong answer that stays has two histories, except three whose fixes are priced | Stands |
+| [The hiding, attacked on 0.15.0](the-hiding-attacked-on-0.15.0.md) | Other classifiers on the real frames of 800 rovers, and three leaks that twins showed | Record |
 
 ## The thin fence
 
