@@ -50,7 +50,7 @@ Links lost up to 70% of frames. Fleets had 16 to 800 rovers, and some had report
 |---|---|---|
 | All | 830 | 122, with up to 150 rovers |
 | Differed after lost disks, in the gather's retry | 5 | 0, with those 5 among them |
-| Differed with no quorum, after a short cut through the acceptors | 15 of 60 | 0 of 27 |
+| Differed with no quorum, after a short cut through the acceptors | 15 of 60 | 0 of 25 |
 
 As processes, 16 to 60 rovers and their relays also met restored stores, changes of the fleet, an epoch by hand, an upgrade from 0.14.0, orders, records, and base camp in different places.
 On `fb67e659` 13 pairs were alike for 136 runs, and one showed the open leak below. The control, one dead relay, showed in every run.
@@ -66,6 +66,7 @@ In 18 MB of whole frames from `51168421`, no 8 bytes came twice and the bits wer
 
 Random faults never found the second leak in 290 histories with no quorum. It came from reading the code, and then aiming cuts of a few milliseconds at the offers.
 
+In some histories a slip in our script left a few restarted relays out of later faults.
 Two alarms were false. Real relays draw their own salts, so a marginal retry comes by luck, between equal twins too.
 And `steer hold` goes by the timetable with most stations, rovers included, so a fault in mid-run struck twins at different moments.
 
