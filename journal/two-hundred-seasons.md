@@ -14,6 +14,32 @@ Each has new seeds, one build and one judge, and spares no fault.
 | 448a9c92, the same | 170003001 | 45 of 56 |
 | f1306591, the same | 170004001 | 44 of 52 |
 | 1b189f61, the same | 170005001 | 16 of 16 |
+| dea8ac64, the same | 170006001 | 17 of 21 |
+| 96e40306 | 171000001 | 48 of 55. Three more pass the corrected judge |
+| **86c257f9** | 172000001 | **178 of 200** |
+
+## The last 200
+
+None had a wrong sum, a double count, or a thief who stayed in. None of these is mended, and the judge excuses none.
+
+| Seeds, less 172000000 | What was seen | Cause |
+|---|---|---|
+| 69, 111, 125, 183, 184 | An order is `delivered`, and names a run that the judge cannot check | Relays committed it, but its rovers were killed or restored in mid-run, and in 125 and 183 the fence was cut. So no rover has its result. The judge of inboxes passed |
+| 25, 174 | Five additions by MQTT end `unknown` | They were sent as the rover's hardware was replaced. Not traced further |
+| 73, 180 | An addition by MQTT ends `unknown` | It was taken just before or after an old image came back. Not traced further |
+| 96 | A reading by MQTT is refused, and a rover sits out one run too many | The gateway had been paused, so its date was older than a reading by socket. The second was not traced |
+| 18, 101 | A theft is a run late | Another change was spreading, or the theft had waited for a move |
+| 42, 70 | Rovers come back a run late | They had missed the end of a rest. A station searches between runs, and not in a run that its own epoch rests in |
+| 39 | A second run goes to `fetching-book` | Nearly every relay had lost its disk. Not traced further |
+| 56, 60, 124, 172 | With no fence, a rover sits out a run too many. In 60 a change is also a run late | In 124 a season began just after all were killed in mid-run. In 172 a rover slept through a change. The others were not traced |
+| 127, 139 | On a fence, rovers sit out a run too many | In 127 they had been paused through a change. Not traced further |
+| 186 | Faults left only 46% of the runs owed | The season tested too little |
+
+The two batches before it had the same kinds, and three more. Rovers that woke just as a moved run began were a run late, in 171000006. In 171000051 a gateway's state was restored, and it called a correction `unknown` that it had refused. In 170006003 the stand-in kept an id from old hardware that had restarted, which is mended.
+
+## The search
+
+`search --changes --runs 10` takes about 0.9 s of CPU a seed on a fence, and 0.6 s without. So 20,000 seeds were not played. Of 3,000 on earlier builds, one failed: 5000041, the forced change that is [left](#what-is-left). Two sweeps of 4,500 on 86c257f9 were cut off at ten minutes. A sweep gives its verdict only at its end, so they show nothing.
 
 ## What failed
 
