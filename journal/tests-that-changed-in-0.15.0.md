@@ -301,6 +301,7 @@ A model that wrote none of them read the changes from 229c3798 to 96cd6df1, and 
 | A season's `orders` and `told-refused` | **Looser, since they were wrong.** A gateway also withdraws the orders of Python's MQTT client to a rover that has left. And an old image has committed no run of a later season, so it refuses a correction as a rover that was away does |
 | The control `an abort while most rovers are off` | It falsified the run with the fewest rovers joined. On the new timetable that was a tie, and the first was owed nothing, since every relay had just lost its disk. It now takes the run with most owed among those with under half joined. The judge is unchanged |
 | The planted bug `a station that gives up a whole proposal` | It had come to act only at rovers, where a second guard hid it. It is now planted in a relay's choice of text, and the same test catches it |
+| A season's `in-force` and `told-counted`, and its crew | **Looser, since they were wrong.** The repeat of a move that is in force was blamed for the first one's late start, which is still judged. A correction that shut-out hardware refused has no date, so the new hardware may count it in a later season. The crew begins a round by hand only once new hardware has taken over: it had given the keys to a stolen relay |
 | `the_main_job_fits_its_air_time_…` | It again holds the air with its retries to 1.3, 30 and 105 s |
 | The pins of the frames, and of the long fences' waves and timetables | They are recorded again, since [the timetable changed](the-last-of-the-air.md). Those of their slots are as before. The unit test of a grant names `REPEATED - 1` where it had that number, 239 |
 | A season's crew, again | **It now takes no hardware away before its change has begun,** and makes no other change of that id meanwhile. The manual says that a change is not in force until a run has committed it. In seed 170004014 the crew removed a rover whose replacement was still a command, just after every relay had been wiped. Runs then wait for that rover, as the promises say, and only `fleet force` goes on. New hardware is still switched on up to three runs early |
@@ -328,4 +329,3 @@ It found no wrong count in a season's first run. These tests and judges are weak
 | The judges excuse a rover that sits out a season's first run. The known issues say so, and the page of promises does not | In part | Name that case under Progress |
 
 Two constants are fitted to required figures: `AIMED_AIR_SECONDS` ends the contests just under 0.95 s, and `JUST_TOO_MANY` searches again only for a fence of 201 to 205 relays. Those two figures therefore show no margin of the design.
-| A season's `in-force` and `told-counted`, and its crew | **Looser, since they were wrong.** The repeat of a move that is in force was blamed for the first one's late start, which is still judged. A correction that shut-out hardware refused has no date, so the new hardware may count it in a later season. The crew begins a round by hand only once new hardware has taken over: it had given the keys to a stolen relay |

@@ -83,7 +83,7 @@ And `steer hold` goes by the timetable with most stations, rovers included, so a
 
 The plain rule's best placement rose from 51.2 (53.1) to 53.2 (53.5), and the audit named no clue. Under shadowing its random posts scored 51.2. We did not play the old build on these seeds.
 
-A stolen relay's thief guessed which fleet had found more 33 times in 50. Luck does that once in 60 tries, and it was the best of five questions. The audit passed it, and two earlier audits had 26 and 30. A repeat on a new seed was not finished.
+A stolen relay's thief guessed which fleet had found more 33 times in 50. Luck does that once in 60 tries, and it was the best of five questions. The audit passed it, and two earlier audits had 26 and 30. Three repeats on 96e40306, with the seeds 73501 to 73503, then had 21, 20 and 21. With the first that is 95 in 200.
 
 ## Not tried
 
