@@ -329,3 +329,5 @@ It found no wrong count in a season's first run. These tests and judges are weak
 | The judges excuse a rover that sits out a season's first run. The known issues say so, and the page of promises does not | In part | Name that case under Progress |
 
 Two constants are fitted to required figures: `AIMED_AIR_SECONDS` ends the contests just under 0.95 s, and `JUST_TOO_MANY` searches again only for a fence of 201 to 205 relays. Those two figures therefore show no margin of the design.
+
+Another model then read the five later changes. A test of an announcement's turns had lost its idle twin and its check at other rovers, and both are back. The season's crew also waits for new hardware's clients before a round by hand, which changes its workload again, and `in-force` passes over repeats of every kind of change. Those two stay.

@@ -192,18 +192,22 @@ impl Probe for Turns {
 /// Posts hear when a change takes force.
 #[test]
 fn an_announcement_has_the_same_turns_beside_urgent_orders_and_both_arrive() {
-    let turns = |senders: Range<StationId>| {
+    let turns = |on: StationId, senders: Range<StationId>| {
         let (mut sim, mut turns) = (start(&mut canyon(16, 2_000.0, 16)), Turns(Vec::new()));
         (senders.clone()).for_each(|id| sim.order(id, urgent(90)).unwrap());
-        (senders.end.max(1)..16).for_each(|id| sim.crash(id));
+        (on..16).for_each(|id| sim.crash(id));
         let bytes = noise(0, 750);
         sim[0].node.announce(&[(Serial::MAX, &bytes)]);
         let run = sim.play_run(&mut turns);
-        assert_eq!(sim[20].node.take_announcements(), [bytes]);
+        for id in (1..on).chain([20]) {
+            assert_eq!(sim[id].node.take_announcements(), [&bytes[..]]);
+        }
         assert!(heard(&sim, 0, run..run + 1).len() >= senders.len() / 2);
         turns.0
     };
-    assert_eq!(turns(0..0), turns(1..16));
+    let alone = turns(1, 0..0);
+    assert_eq!(alone, turns(16, 0..0));
+    assert_eq!(alone, turns(16, 1..16));
 }
 
 #[test]
