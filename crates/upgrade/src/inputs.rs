@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use quiet_mesh_core::layout::{Given, Key, Log, Logged, Session, State};
 use quiet_mesh_core::{Change, FieldKind, InputNumber, Record, Run, Stamp, Write, index_of};
 
+use crate::encoded;
 use crate::fates::{Evidence, Subject, Verdict};
 use crate::keys::Keyed;
 use crate::ledger::{Ledger, Number};
 use crate::records::hash;
-use crate::snapshot_record::encoded;
 
 /// What any file says of an old session.
 #[derive(Default)]

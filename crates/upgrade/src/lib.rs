@@ -3,6 +3,7 @@
 //! It reads the files whole and writes nothing, so a conversion that is cut short is only done again.
 //! Formats 1 to 4 first become format 5. The ledger then becomes the head of a log and its pending
 //! inputs, and each earlier input gets the fate that the store's outcomes prove, or `unknown`.
+//! Every earlier format then goes through [`to_format_13`].
 
 #![warn(missing_docs)]
 
@@ -10,6 +11,7 @@ mod announcement;
 mod archives;
 mod database;
 mod fates;
+mod format_13;
 mod head;
 mod inputs;
 mod keys;
@@ -29,14 +31,15 @@ use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
 pub use announcement::{Cargo, convert_announcement};
 pub use database::is_older_store;
 use fates::Evidence;
+pub use format_13::to_format_13;
 use head::Head;
 use keys::Takings;
 pub use period::state_timetable;
 pub use records::SNAPSHOT;
 use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};
 pub use roster::{LostCover, convert_roster};
+use snapshot_record::Snapshot;
 pub use snapshot_record::convert_snapshot;
-use snapshot_record::{Snapshot, encoded};
 
 /// The bytes of a station's files, as far as it has them.
 #[derive(Default)]
@@ -115,4 +118,9 @@ pub fn convert(
     let is_kept = |kind| [OUTCOME, LEARNED, NOTES].contains(&kind);
     converted.extend(records.0.into_iter().filter(|it| is_kept(it.0.0)));
     Ok(converted)
+}
+
+/// The record of `value`, which is of one of today's types.
+fn encoded(record: Record, value: &impl serde::Serialize) -> (Record, Vec<u8>) {
+    (record, record.encode(value))
 }

@@ -1,4 +1,4 @@
-//! A record of formats 1 to 9 is its format, its value, and 8 bytes of BLAKE3 that cover its key too.
+//! A record is its format, its value, and 8 bytes of BLAKE3 that cover its key too.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -55,14 +55,19 @@ impl Records {
     }
 
     pub fn put(&mut self, format: u8, key: Key, value: &impl Serialize) {
-        let mut bytes = vec![format];
-        match key.0 {
-            OUTCOME | LEARNED => bytes.extend(serde_json::to_vec(value).expect("plain data")),
-            _ => bytes.extend(postcard::to_allocvec(value).expect("plain data")),
-        }
-        bytes.extend(checksum(key, &bytes));
-        self.0.insert(key, bytes);
+        self.0.insert(key, encoded_as(format, key, value));
     }
+}
+
+/// The record of `value`, which has the layout of `format`.
+pub(crate) fn encoded_as(format: u8, key: Key, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![format];
+    match key.0 {
+        OUTCOME | LEARNED => bytes.extend(serde_json::to_vec(value).expect("plain data")),
+        _ => bytes.extend(postcard::to_allocvec(value).expect("plain data")),
+    }
+    bytes.extend(checksum(key, &bytes));
+    bytes
 }
 
 impl<'a> Value<'a> {

@@ -8,7 +8,9 @@ use serde::ser::SerializeTuple;
 use serde::{Serialize, Serializer};
 
 use crate::ledger::{Season, Stamped};
-use crate::records::{ADOPTED, HANDOVERS, HELD, OUTBOX, Records, SNAPSHOT, UNPROVEN, Value};
+use crate::records::{
+    ADOPTED, HANDOVERS, HELD, OUTBOX, Records, SNAPSHOT, UNPROVEN, Value, encoded_as,
+};
 
 /// A row began with its term, and the counts of its run and of its claim's.
 const RUN_COLUMNS: usize = 3;
@@ -143,17 +145,18 @@ fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) 
     )
 }
 
-/// Today's record of the snapshot that release 0.8.0 kept under [`SNAPSHOT`]. Its other records are today's.
+/// Format 12's record of the snapshot that release 0.8.0 kept under [`SNAPSHOT`].
 pub fn convert_snapshot(record: &[u8], fleet: &Fleet) -> Result<Vec<u8>> {
     let mut rest = Value::of(SNAPSHOT, record)?;
     let (fields, is_proposal, head): (Vec<Field>, u32, Head) = rest.part()?;
-    Ok(Record::Snapshot.encode(&(
+    let snapshot = (
         fields,
         is_proposal,
         headed(head, fleet),
         Raw(rest.bytes),
         NONE_SINCE,
-    )))
+    );
+    Ok(encoded(Record::Snapshot, &snapshot).1)
 }
 
 /// It took the place of term 0 with every bit flipped, which made it later than the row's run.
@@ -161,8 +164,9 @@ fn birthmark(row: &[u32]) -> Option<u16> {
     u16::try_from(!row[0]).ok().filter(|_| row[0] > row[1])
 }
 
-pub(crate) fn encoded(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
-    (record, record.encode(value))
+/// The layouts here are those of format 12, and [`to_format_13`](crate::to_format_13) takes them on.
+fn encoded(record: Record, value: &impl Serialize) -> (Record, Vec<u8>) {
+    (record, encoded_as(12, record.key(), value))
 }
 
 pub(crate) fn convert(

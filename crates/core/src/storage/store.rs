@@ -9,10 +9,10 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with.
-pub const FORMAT_VERSION: u8 = 12;
+pub const FORMAT_VERSION: u8 = 13;
 
-/// An older store must be upgraded. Since this format, records have only gained fields at their ends, and
-/// one that lacks them reads as if they were [zeros](MISSING_FIELDS).
+/// Since this format, a record that has only gained fields at its end reads as if they were
+/// [zeros](MISSING_FIELDS). Any other must be upgraded before the core reads it.
 const OLDEST_READ: u8 = 10;
 const MISSING_FIELDS: [u8; 64] = [0; 64];
 

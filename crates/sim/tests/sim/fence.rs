@@ -491,5 +491,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "1cd3da790f661029");
+    assert_eq!(&frames.finalize().to_hex()[..16], "5cdca5266b7756e4");
 }

@@ -30,6 +30,9 @@ pub use volume::{Bytes, FileVolume, Volume};
 
 const NO_PANIC: &str = "no thread has panicked";
 
+/// Holds the format that a file has been converted to. Files of formats before 13 lack it.
+const FORMAT: Key = (254, 0);
+
 /// In the middle of a run a file must be so many times as untidy before a save waits for it.
 const PATIENCE_IN_A_RUN: usize = 4;
 
@@ -64,7 +67,9 @@ struct Writer {
 /// Whether the file beside the identity has the records of this kind.
 fn is_logged(kind: u8) -> bool {
     let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
-    kind == OWNER.0 || is_snapshot(kind) || Record::from_key((kind, 0)).is_some_and(is_log)
+    [OWNER.0, FORMAT.0].contains(&kind)
+        || is_snapshot(kind)
+        || Record::from_key((kind, 0)).is_some_and(is_log)
 }
 
 fn is_snapshot(kind: u8) -> bool {

@@ -1,5 +1,6 @@
 //! Opens a store: verifies it, has an older one converted, and takes one of the log's two copies whole.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::ControlFlow;
@@ -7,14 +8,17 @@ use std::sync::{Arc, RwLock};
 use std::thread;
 
 use quiet_mesh_core::layout::{Lineage, Log, doubt_replica, list_passed_over};
-use quiet_mesh_core::{Fleet, MemoryStore, Record, Store, StoreError, Write};
-use quiet_mesh_upgrade::{Files, SNAPSHOT, convert, convert_snapshot, is_older_store};
+use quiet_mesh_core::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
+use quiet_mesh_upgrade::{
+    Files, SNAPSHOT, convert, convert_snapshot, is_older_store, to_format_13,
+};
 
 use super::frame::{Frame, Key, PAGE, synced_by};
 use super::segment::{Draft, Segment};
 use super::store_file::{StoreFile, forget_folios};
 use super::{
-    Bytes, DiskStore, Fault, FileVolume, NO_PANIC, OWNER, View, Volume, Writer, is_logged, packed,
+    Bytes, DiskStore, FORMAT, Fault, FileVolume, NO_PANIC, OWNER, View, Volume, Writer, is_logged,
+    packed,
 };
 use crate::Folder;
 use crate::fleet::Identity;
@@ -79,37 +83,26 @@ impl DiskStore {
                 (error.downcast()).unwrap_or_else(|it| Fault::Damaged(format!("{it:#}")).into())
             })
         })?;
-        store.convert_snapshot(&identity.fleet)?;
-        store.writer().outdated = folder.taken_keys().into();
-        store.take_log((log_store_file, log, damage))
-    }
-
-    /// Takes a snapshot that lies under an earlier key. The first write then saves the store afresh.
-    fn convert_snapshot(&self, fleet: &Fleet) -> Result<(), Fault> {
-        let Some(old) = self.view().store.get(SNAPSHOT)? else {
-            return Ok(());
+        if let Some(converted) = upgraded(&store.view().store, identity)? {
+            *store.view.write().expect(NO_PANIC) = View::of(converted.into());
+            store.writer().store.tip = None;
+        }
+        let old_log = match &log {
+            Ok(Found::Frames(log)) if log.get(FORMAT).map_err(of_log)?.is_none() => {
+                upgraded(&Segment::read(log.file.clone(), |_| true)?, identity).transpose()
+            }
+            _ => None,
         };
-        let old = lz4_flex::decompress_size_prepended(&old).unwrap_or_default();
-        let snapshot =
-            convert_snapshot(&old, fleet).map_err(|it| Fault::Damaged(format!("{it:#}")))?;
-        let mut snapshot = Some((
-            Record::Snapshot.key(),
-            packed(Record::Snapshot.key(), &snapshot),
-        ));
-        let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
-        self.view().store.walk((0, 0)..=OWNER, |key, value| {
-            if let Some((key, value)) = snapshot.take_if(|it| it.0 < key) {
-                draft.push(key, &value)?;
-            }
-            if key != SNAPSHOT {
-                draft.push(key, value)?;
-            }
-            Ok(ControlFlow::<()>::Continue(()))
-        })?;
-        self.view.write().expect(NO_PANIC).store =
-            Segment::read(draft.finish()?.0, |_| true)?.into();
-        self.writer().store.tip = None;
-        Ok(())
+        let is_converted = old_log.is_some();
+        let log = old_log.map_or(log, |it| {
+            it.map(|it| Found::Frames(it.into())).map_err(of_log)
+        });
+        store.writer().outdated = folder.taken_keys().into();
+        let store = store.take_log((log_store_file, log, damage))?;
+        if let Some(log) = store.writer().log.as_mut().filter(|_| is_converted) {
+            log.tip = None;
+        }
+        Ok(store)
     }
 
     /// Keeps a second copy of the log on `volume`, and goes by the later of the two.
@@ -202,8 +195,8 @@ impl DiskStore {
                 store_file.tip = Some(segment.tip);
                 *segment
             }
-            Found::Other(file) => in_memory(otherwise(Some(&*file))?, fleet_id)?,
-            Found::Nothing => in_memory(otherwise(None)?, fleet_id)?,
+            Found::Other(file) => in_memory(otherwise(Some(&*file))?, fleet_id.as_bytes())?,
+            Found::Nothing => in_memory(otherwise(None)?, fleet_id.as_bytes())?,
         };
         if store.get(OWNER)?.as_deref() != Some(fleet_id.as_bytes()) {
             return Err(StoreError::Foreign("another fleet".into()));
@@ -298,8 +291,34 @@ impl Store for Segment {
     }
 }
 
+/// The records of `file` in today's format, on no disk yet, unless it says that they are so already.
+fn upgraded(file: &Segment, identity: &Identity) -> Result<Option<Segment>, Fault> {
+    if file.get(FORMAT)?.is_some() {
+        return Ok(None);
+    }
+    let damaged = |error: anyhow::Error| Fault::Damaged(format!("{error:#}"));
+    let mut records = BTreeMap::new();
+    file.walk((0, 0)..=OWNER, |key, value| {
+        let value = match key == SNAPSHOT || key == Record::Snapshot.key() {
+            true => lz4_flex::decompress_size_prepended(value).unwrap_or_default(),
+            false => value.into(),
+        };
+        records.insert(key, value);
+        Ok(ControlFlow::<()>::Continue(()))
+    })?;
+    if let Some(old) = records.remove(&SNAPSHOT) {
+        let snapshot = convert_snapshot(&old, &identity.fleet).map_err(damaged)?;
+        records.insert(Record::Snapshot.key(), snapshot);
+    }
+    let owner = records.remove(&OWNER).unwrap_or_default();
+    let records = to_format_13(Vec::from_iter(records), &identity.fleet, identity.id());
+    let mut records = records.map_err(damaged)?;
+    records.push((FORMAT, vec![FORMAT_VERSION]));
+    in_memory(records, &owner).map(Some)
+}
+
 /// A store with these records, which is on no disk yet.
-fn in_memory(mut records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Segment, Fault> {
+fn in_memory(mut records: Vec<(Key, Vec<u8>)>, fleet_id: &[u8]) -> Result<Segment, Fault> {
     let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
     records.sort_unstable_by_key(|it| it.0);
     let mut records = records.into_iter().chain([(OWNER, fleet_id.into())]);
