@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_private::{create_private_folder, open_private};
+use quiet_mesh_private::{create_private_folder, open_private, sync_name_of};
 use redb::{Database, DatabaseError, ReadableDatabase, StorageError, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -50,9 +50,8 @@ impl Store {
             file,
         };
         store.change([])?;
-        for folder in [folder, &folder.join("..")] {
-            File::open(folder)?.sync_all()?;
-        }
+        File::open(folder)?.sync_all()?;
+        sync_name_of(folder)?;
         Ok(store)
     }
 

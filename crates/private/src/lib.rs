@@ -65,6 +65,16 @@ pub fn close(path: &Path) -> io::Result<()> {
     close_by(path, chmod)
 }
 
+/// Makes the name of `folder` outlast a power cut. A mount point's is on another file system, which may be
+/// read-only and take no sync.
+pub fn sync_name_of(folder: &Path) -> io::Result<()> {
+    let parent = File::open(folder.join(".."))?;
+    match parent.metadata()?.dev() == folder.metadata()?.dev() {
+        true => parent.sync_all(),
+        false => Ok(()),
+    }
+}
+
 type Chmod = fn(&Path, u32) -> io::Result<()>;
 
 fn chmod(path: &Path, mode: u32) -> io::Result<()> {
@@ -156,4 +166,11 @@ mod tests {
         assert!(!is_open(&path) && is_open(folder.path()));
         assert_eq!(fs::read(&path).unwrap(), b"tallies");
     }
+}
+
+#[test]
+fn a_mount_point_s_parent_need_take_no_sync() {
+    // Like squashfs, sysfs has no sync. Linux has another file system mounted on this folder of it.
+    let mount_point = Path::new("/sys/fs/cgroup");
+    sync_name_of(mount_point).unwrap();
 }

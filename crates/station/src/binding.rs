@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::Run;
 use serde::{Deserialize, Serialize};
 
+use crate::SCRATCH_VARIABLE;
 use crate::folder::{Folder, replace_file};
 use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
 
@@ -44,6 +45,26 @@ impl Binding {
         Ok(binding)
     }
 
+    /// Fails unless a voter in `folder` could be told from an image of it, now and after every reboot. On the
+    /// stand-in, a fleet can be tried out with no serial for as long as the computer that made it stays up.
+    pub fn check_voter(&self, folder: &Folder, machine: &Machine, is_stand_in: bool) -> Result<()> {
+        let is_proven = machine.likeness(&self.machine) == Likeness::Same;
+        let made_in = fs::read_to_string(folder.made_in()).ok();
+        let is_where_made = made_in.is_none_or(|it| Some(&*it) == machine.boot());
+        ensure!(
+            machine.has_serial() || is_stand_in && is_where_made && is_proven,
+            "this machine shows no serial, so after a reboot it could not be told from an image of it, and two that vote \
+             as one station can give a run two results. Set {SERIAL_VARIABLE} to a file that differs on each machine and \
+             is not on its disk. Only to try a station out, set {SCRATCH_VARIABLE} to its folder's full path"
+        );
+        ensure!(
+            is_proven,
+            "{0} was bound to a machine that showed no serial. If it runs on no other, run `quiet-mesh bind {0}`",
+            folder.path().display()
+        );
+        Ok(())
+    }
+
     /// A number that no copy of `folder` has, unless that is an image which is put back on the same machine.
     pub fn home(&self, folder: &Folder) -> io::Result<u64> {
         Ok(folder.birth()? ^ self.move_id)
@@ -70,7 +91,7 @@ impl Binding {
             _ => self.doubted_at.filter(|&it| runs <= it),
         };
         Binding {
-            machine,
+            machine: machine.recalling(self.machine),
             doubted_at,
             last_place: place_of(folder),
             ..self
@@ -143,4 +164,34 @@ fn a_machine_with_no_serial_is_in_doubt_from_each_boot_until_its_snapshot_is_new
         binding.is_in_doubt()
     });
     assert_eq!(doubts, [false, false, true, true, true, false, false]);
+}
+
+#[test]
+fn a_voter_with_no_serial_is_refused_at_its_first_start_on_any_machine_but_a_trial_s() {
+    use crate::machine::tests::{BOOT, CARD, machine};
+
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::new(dir.path());
+    fs::create_dir(folder.identity()).unwrap();
+    let [made_on, bare, named] = [
+        &[(BOOT, "01")][..],
+        &[(BOOT, "02")],
+        &[(BOOT, "02"), (CARD, "c1")],
+    ]
+    .map(machine);
+    fs::write(folder.made_in(), made_on.boot().unwrap()).unwrap();
+    let refusal = |machine, is_stand_in| {
+        let binding = Binding::check(&folder, machine).unwrap();
+        let checked = binding.check_voter(&folder, machine, is_stand_in);
+        checked.err().map(|it| it.to_string()).unwrap_or_default()
+    };
+    assert!(refusal(&bare, true).contains(SERIAL_VARIABLE));
+    assert!(refusal(&made_on, false).contains(SERIAL_VARIABLE));
+    assert_eq!([refusal(&made_on, true), refusal(&named, false)], ["", ""]);
+
+    Binding::check(&folder, &made_on)
+        .unwrap()
+        .save(&folder)
+        .unwrap();
+    assert!(refusal(&named, true).contains("quiet-mesh bind"));
 }

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
 use quiet_mesh_core::{StationId, StoreError};
-use quiet_mesh_private::{close, create_private, open_private};
+use quiet_mesh_private::{close, create_private, open_private, sync_name_of};
 pub(crate) use quiet_mesh_private::{create_private_file, create_private_folder};
 use quiet_mesh_radio::Spot;
 use rayon::prelude::*;
@@ -250,6 +250,11 @@ impl Folder {
         self.identity().join(format!("epoch-{epoch}"))
     }
 
+    /// Names the boot of the computer that made the folder.
+    pub(crate) fn made_in(&self) -> PathBuf {
+        self.identity().join("made-in")
+    }
+
     /// Present until the station first starts. Only it can tell a new station from a wiped one.
     pub(crate) fn never_started(&self) -> PathBuf {
         self.identity().join("never-started")
@@ -312,7 +317,7 @@ pub fn sync_tree(root: &Path) -> Result<()> {
     }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build()?;
     pool.install(|| below(root))?;
-    Ok(sync(&root.join(".."))?)
+    Ok(sync_name_of(root)?)
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What tells one machine from another. No image of a disk carries any of it.
+//! What tells one machine from another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Names a file with one more serial, for a machine that shows none of its own.
+/// Names a file with the machine's serial, which goes before any that Linux shows.
 pub const SERIAL_VARIABLE: &str = "QUIET_MESH_SERIAL_FILE";
 
 /// Where Linux shows the serials of a board. Only root can read the last.
@@ -25,8 +25,14 @@ const DISK_SERIALS: [(&str, &str); 3] = [
     ("wwid", "eui."),
 ];
 
-/// The kind of serial that counts only if two machines show no other of the same kind, since disks are changed.
+const GIVEN: &str = "given";
 const DISK: &str = "disk";
+
+/// An address names no machine: an image can carry one, and some drivers draw one at each boot.
+const NETWORK: &str = "network";
+
+/// The kinds of serial that name a machine, the best first. A disk is last, since disks are changed.
+const NAMING: [&[&str]; 3] = [&[GIVEN], &["device-tree", "soc", "dmi"], &[DISK]];
 
 /// The firmware of many boards gives this in the place of its own.
 const PLACEHOLDER: &str = "03000200-0400-0500-0006-000700080009";
@@ -60,17 +66,14 @@ impl Machine {
     pub fn read(root: &Path, given: Option<&Path>) -> Result<Self> {
         let mut machine = Machine {
             serials: BTreeMap::new(),
-            boot: serial_in(&root.join("proc/sys/kernel/random/boot_id")),
+            boot: boot_in(root),
         };
         for (kind, file) in BOARD_SERIALS {
             machine.add(kind, serial_in(&root.join(file)));
         }
         for interface in built_in(&root.join("sys/class/net")) {
             let address = serial_in(&interface.join("address"));
-            machine.add(
-                "network",
-                address.filter(|_| has_makers_address(&interface)),
-            );
+            machine.add(NETWORK, address.filter(|_| has_makers_address(&interface)));
         }
         for disk in built_in(&root.join("sys/block")) {
             let is_unique = |(name, start): &&(&str, &str)| {
@@ -90,7 +93,7 @@ impl Machine {
                 "there is no serial in {}",
                 name()
             );
-            machine.add("given", Some(digest(serial.trim_ascii())));
+            machine.add(GIVEN, Some(digest(serial.trim_ascii())));
         }
         Ok(machine)
     }
@@ -101,22 +104,49 @@ impl Machine {
         }
     }
 
-    /// Any kind of serial that both show can tell them apart, since a maker may give all its boards one of another.
+    /// Whether anything would name it after a reboot.
+    pub fn has_serial(&self) -> bool {
+        (NAMING.concat().iter()).any(|it| self.serials.contains_key(*it))
+    }
+
+    /// The digest of what tells this boot from every other, on any machine.
+    pub fn boot(&self) -> Option<&str> {
+        self.boot.as_deref()
+    }
+
+    /// The best serial that both show decides. But a maker may give one serial to all its boards, so a machine
+    /// that differs in its disk and in anything else is another.
     pub fn likeness(&self, earlier: &Machine) -> Likeness {
-        let agrees = |kind: &str| {
+        let differs = |kind: &str| {
             let (own, other) = self.serials.get(kind).zip(earlier.serials.get(kind))?;
-            Some(!own.is_disjoint(other))
+            Some(own.is_disjoint(other))
         };
-        let kinds = self.serials.keys().filter(|it| *it != DISK);
-        let all_agree = kinds.filter_map(|it| agrees(it)).reduce(|a, b| a && b);
-        match all_agree.or(agrees(DISK)) {
-            Some(true) => Likeness::Same,
-            Some(false) => Likeness::Other,
+        let differing = (self.serials.keys()).filter(|it| differs(it) == Some(true));
+        if differs(DISK) == Some(true) && differing.count() > 1 {
+            return Likeness::Other;
+        }
+        let any_differs = |kinds: &&[&str]| kinds.iter().filter_map(|it| differs(it)).max();
+        match NAMING.iter().find_map(any_differs) {
+            Some(false) => Likeness::Same,
+            Some(true) => Likeness::Other,
             None if self.boot.is_some() && self.boot == earlier.boot => Likeness::Same,
-            None if earlier.serials.is_empty() => Likeness::Unproven,
-            None => Likeness::Other,
+            None if earlier.has_serial() => Likeness::Other,
+            None => Likeness::Unproven,
         }
     }
+
+    /// With the kinds of serial that it showed `earlier`, and that this process cannot read.
+    pub fn recalling(mut self, earlier: Machine) -> Self {
+        for (kind, serials) in earlier.serials {
+            self.serials.entry(kind).or_insert(serials);
+        }
+        self
+    }
+}
+
+/// [`Machine::boot`] of the machine whose `/proc` lies in `root`.
+pub(crate) fn boot_in(root: &Path) -> Option<String> {
+    serial_in(&root.join("proc/sys/kernel/random/boot_id"))
 }
 
 /// The devices of one `class` that are hardware, and are not plugged into USB.
@@ -165,7 +195,7 @@ pub(crate) mod tests {
     const DMI: &str = BOARD_SERIALS[2].1;
     const ADDRESS: &str = "sys/class/net/eth0/address";
     const LABEL: &str = "sys/block/sda/device/wwid";
-    const CARD: &str = "sys/block/mmcblk0/device/cid";
+    pub const CARD: &str = "sys/block/mmcblk0/device/cid";
 
     /// A machine with one interface, and these `files`.
     pub fn machine(files: &[(&str, &str)]) -> Machine {
@@ -179,7 +209,8 @@ pub(crate) mod tests {
             fs::create_dir_all(file.parent().unwrap()).unwrap();
             fs::write(file, text).unwrap();
         }
-        Machine::read(root.path(), None).unwrap()
+        let given = Some(root.path().join(GIVEN)).filter(|it| it.exists());
+        Machine::read(root.path(), given.as_deref()).unwrap()
     }
 
     #[test]
@@ -187,7 +218,7 @@ pub(crate) mod tests {
         let (one, other) = ("b8:27:eb:00:00:01\n", "b8:27:eb:00:00:02\n");
         let (zeros, local) = ("0000000000000000\0", "02:fc:00:00:00:01\n");
         type Files<'a> = &'a [(&'a str, &'a str)];
-        let cases: [(Files, Files, Likeness); 15] = [
+        let cases: [(Files, Files, Likeness); 22] = [
             (&[(BOARD, "a1")], &[(BOARD, "a1")], Same),
             (&[(BOARD, "a1")], &[(BOARD, "b2")], Other),
             (&[(BOARD, "a1")], &[], Other),
@@ -203,10 +234,41 @@ pub(crate) mod tests {
             ),
             (&[(CARD, "c1")], &[(CARD, "c1")], Same),
             (&[(CARD, "c1")], &[(CARD, "c2")], Other),
-            (&[(DMI, "a1"), (ADDRESS, one)], &[(ADDRESS, one)], Same),
+            (&[(DMI, "a1"), (ADDRESS, one)], &[(ADDRESS, one)], Other),
+            (&[(ADDRESS, one)], &[(ADDRESS, one)], Unproven),
+            (
+                &[(ADDRESS, one), (CARD, "c1")],
+                &[(ADDRESS, one), (CARD, "c2")],
+                Other,
+            ),
+            (
+                &[(ADDRESS, one), (CARD, "c1")],
+                &[(ADDRESS, other), (CARD, "c1")],
+                Same,
+            ),
             (
                 &[(DMI, "a1"), (ADDRESS, one)],
                 &[(DMI, "a1"), (ADDRESS, other)],
+                Same,
+            ),
+            (
+                &[(DMI, "a1"), (ADDRESS, one), (CARD, "c1")],
+                &[(DMI, "a1"), (ADDRESS, other), (CARD, "c2")],
+                Other,
+            ),
+            (
+                &[(GIVEN, "m1"), (DMI, "a1")],
+                &[(GIVEN, "m1"), (DMI, "b2")],
+                Same,
+            ),
+            (
+                &[(GIVEN, "m1"), (DMI, "a1")],
+                &[(GIVEN, "m2"), (DMI, "a1")],
+                Other,
+            ),
+            (
+                &[(GIVEN, "0001"), (BOARD, "a1"), (CARD, "c1")],
+                &[(GIVEN, "0001"), (BOARD, "b2"), (CARD, "c2")],
                 Other,
             ),
             (&[(DMI, "a1"), (BOOT, "01")], &[(BOOT, "01")], Same),
@@ -224,5 +286,13 @@ pub(crate) mod tests {
             let found = machine(later).likeness(&machine(earlier));
             assert_eq!(found, likeness, "{earlier:?}, then {later:?}");
         }
+    }
+
+    #[test]
+    fn a_start_that_can_read_no_serial_forgets_none() {
+        let bound = machine(&[(DMI, "a1"), (BOOT, "01")]);
+        let noted = machine(&[(BOOT, "01")]).recalling(bound);
+        let after_a_boot = |serial| machine(&[(DMI, serial), (BOOT, "02")]).likeness(&noted);
+        assert_eq!(["a1", "b2"].map(after_a_boot), [Same, Other]);
     }
 }

@@ -16,6 +16,14 @@ use crate::Folder;
 /// within the system's temporary folder.
 pub const SCRATCH_VARIABLE: &str = "QUIET_MESH_SCRATCH";
 
+/// Names a folder whose syncs the operator vouches for, where the station cannot see what keeps them.
+const VOUCHED_VARIABLE: &str = "QUIET_MESH_SYNCS_LAST";
+
+/// File systems whose files another machine keeps, perhaps in its memory.
+const REMOTE: [&str; 11] = [
+    "9p", "afs", "ceph", "cifs", "lustre", "nfs", "nfs4", "prl_fs", "smb3", "vboxsf", "virtiofs",
+];
+
 /// The `f_type` of each file system that has no device.
 const IN_MEMORY: [(u32, &str); 2] = [(0x0102_1994, "tmpfs"), (0x8584_58f6, "ramfs")];
 
@@ -62,6 +70,7 @@ impl Folder {
         if self.is_scratch() {
             return Ok(());
         }
+        let vouched = env::var_os(VOUCHED_VARIABLE).and_then(|it| fs::canonicalize(it).ok());
         for path in paths {
             if let Some(medium) = volatile_medium(path, MAX_LAYERS) {
                 bail!(
@@ -71,8 +80,34 @@ impl Folder {
                     path.display()
                 );
             }
+            let Some(found) = path
+                .ancestors()
+                .find_map(|it| Path::new(".").join(it).canonicalize().ok())
+            else {
+                continue;
+            };
+            let is_vouched = vouched.as_ref().is_some_and(|it| found.starts_with(it));
+            let mount = mount_of(&found).filter(|it| !is_vouched && hides_its_disk(&found, it));
+            if let Some(mount) = mount {
+                bail!(
+                    "{} is on {}, which may keep in memory what the station has called saved: put it \
+                     on a disk of this machine. If you know that a sync there outlasts a power cut, \
+                     set {VOUCHED_VARIABLE}={}",
+                    path.display(),
+                    mount.fs_type,
+                    mount.mount_point.display()
+                );
+            }
         }
         Ok(())
+    }
+}
+
+/// Whether nothing on this machine shows what becomes of a sync at `path`.
+fn hides_its_disk(path: &Path, mount: &MountInfo) -> bool {
+    match &*mount.fs_type {
+        FUSE_OVERLAY => path.is_dir() && programs_serving(path).is_some_and(|it| it.is_empty()),
+        kind => REMOTE.contains(&kind) || OF_CONTAINERS.contains(&kind),
     }
 }
 
@@ -199,21 +234,22 @@ fn makes_folders_as_tmpfs(folder: &Path) -> bool {
     matches!(made, [Ok(empty), Ok(it)] if it.len() == empty.len() + ENTRY_ON_TMPFS && it.blocks() == 0)
 }
 
-/// The kernel does not know a FUSE program's options. That program is the one that opens what is opened in `folder`.
+/// The kernel does not know a FUSE program's options.
 fn is_served_without_syncs(folder: &Path) -> bool {
+    let programs = programs_serving(folder).unwrap_or_default();
+    let words = Vec::from_iter(programs.iter().flat_map(Process::cmdline).flatten());
+    let mut options = words
+        .iter()
+        .flat_map(|it| it.trim_start_matches("-o").split(','));
+    options.any(|it| NO_SYNCS.contains(&it))
+}
+
+/// The programs in sight that open what is opened in `folder`, if that takes a file.
+fn programs_serving(folder: &Path) -> Option<Vec<Process>> {
     let probe = folder.join(PROBE_FILE);
-    let Ok(file) = create_private(&probe) else {
-        return false;
-    };
+    let file = create_private(&probe).ok()?;
     let inode = file.metadata().map(|it| it.ino()).ok();
-    let ignores_syncs = |program: &Process| {
-        let words = program.cmdline().unwrap_or_default();
-        let mut options = words
-            .iter()
-            .flat_map(|it| it.trim_start_matches("-o").split(','));
-        options.any(|it| NO_SYNCS.contains(&it))
-    };
-    let holds_probe = |program: Process| {
+    let holds_probe = |program: &Process| {
         program.fd().into_iter().flatten().flatten().any(|open| {
             matches!(&open.target, FDTarget::Path(it) if it.ends_with(PROBE_FILE))
                 && fs::metadata(format!("/proc/{}/fd/{}", program.pid, open.fd))
@@ -222,10 +258,10 @@ fn is_served_without_syncs(folder: &Path) -> bool {
     };
     let programs = all_processes().into_iter().flatten().flatten();
     let others = programs.filter(|it| it.pid as u32 != std::process::id());
-    let is_found = others.filter(ignores_syncs).any(holds_probe);
+    let servers = others.filter(holds_probe).collect();
     drop(file);
     drop(fs::remove_file(probe));
-    is_found
+    Some(servers)
 }
 
 fn device_folder(device: u64) -> PathBuf {
@@ -330,6 +366,20 @@ mod tests {
         };
         assert_eq!(are_volatile("upperdir=a,volatile"), [true, false]);
         assert_eq!(are_volatile("upperdir=volatile"), [false, false]);
+    }
+
+    #[test]
+    fn a_file_system_whose_server_is_out_of_sight_is_not_trusted() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_hidden = |kind| {
+            let line = format!("30 1 0:50 / /card rw - {kind} server:/card rw");
+            hides_its_disk(folder.path(), &MountInfo::from_line(&line).unwrap())
+        };
+        assert_eq!(
+            ["nfs4", "cifs", "9p", FUSE_OVERLAY].map(is_hidden),
+            [true; 4]
+        );
+        assert_eq!(["ext4", "overlay"].map(is_hidden), [false; 2]);
     }
 
     #[test]

@@ -115,8 +115,15 @@ fn next_run(state: &State, run: Run) -> NextRun {
     let starts_at = (state.run_start).filter(|it| it.is_timed && is_in_pace(it.run));
     let starts_at = starts_at.and_then(|start| {
         let periods = run.checked_sub(start.run)?.try_into().ok()?;
-        start.at.checked_add(period.checked_mul(periods)?).ok()
+        (start
+            .by_present_clock()
+            .checked_add(period.checked_mul(periods)?))
+        .ok()
     });
+    // A start that was noted before a restart is wrong if the clock was set meanwhile, and then it is often too far off.
+    let longest_wait = period * (state.identity.fleet.rest() as u32 + 1);
+    let starts_at =
+        starts_at.filter(|it| it.duration_since(Timestamp::now()).unsigned_abs() <= longest_wait);
     // A computer that slept between runs would sleep through every beacon of another timing.
     NextRun {
         run,

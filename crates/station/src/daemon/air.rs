@@ -435,8 +435,7 @@ impl Host for Air<'_> {
 
     fn began(&self) -> Option<(Run, Duration)> {
         let start = (*self.shared.run_start()).filter(|it| it.run >= self.tuned.first_run())?;
-        let ago = jiff::Timestamp::now().duration_since(start.at);
-        Some((start.run, ago.try_into().ok()?))
+        Some((start.run, start.age()?))
     }
 
     fn place(&self) -> Option<Place> {

@@ -103,6 +103,9 @@ impl Daemon {
         let machine = Machine::this()?;
         let binding = Binding::check(folder, &machine)?;
         let identity = epochs::current(folder, catalog)?;
+        if identity.fleet.may_vote(identity.id()) && !folder.is_scratch() {
+            binding.check_voter(folder, &machine, driver.is_stand_in())?;
+        }
         sync_identity(folder, &identity)?;
         // Earlier releases made no such note. Without one, an export begins at its first record.
         drop(first_run::note(
@@ -159,10 +162,8 @@ impl Daemon {
         }
         let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
         let last_note = store.last_note(0..=last).ok().flatten();
-        state.run_start = last_note.and_then(|(run, note)| {
-            let (at, is_timed) = (note.started_at?, true);
-            Some(RunStart { run, at, is_timed })
-        });
+        state.run_start =
+            last_note.and_then(|(run, note)| Some(RunStart::new(run, note.started_at?, true)));
         let gathered = gathered::Gathered::open(folder.last_run().with_file_name("notices"));
         gathered.give_to(&mut state.changes.courier);
         let epoch = identity.fleet.epoch();

@@ -107,6 +107,39 @@ pub(crate) struct RunStart {
     pub at: Timestamp,
     /// Otherwise it rests on one reading, which may have been late.
     pub is_timed: bool,
+    /// When the computer had booted, by its clock as `at` was taken. Only a step of the clock moves that.
+    booted_at: Timestamp,
+}
+
+impl RunStart {
+    pub fn new(run: Run, at: Timestamp, is_timed: bool) -> Self {
+        let booted_at = booted_at();
+        RunStart {
+            run,
+            at,
+            is_timed,
+            booted_at,
+        }
+    }
+
+    /// [`Self::at`] by the clock as it is set now. Steps count in whole seconds, so that the time between two
+    /// readings does not pass for one.
+    pub fn by_present_clock(&self) -> Timestamp {
+        let step = booted_at().duration_since(self.booted_at).as_secs_f64();
+        self.at + SignedDuration::from_secs(step.round() as i64)
+    }
+
+    /// How long ago it was.
+    pub fn age(&self) -> Option<Duration> {
+        Timestamp::now()
+            .duration_since(self.by_present_clock())
+            .try_into()
+            .ok()
+    }
+}
+
+fn booted_at() -> Timestamp {
+    Timestamp::now() - Pace::now(false).uptime
 }
 
 pub(super) struct Timekeeper {
@@ -204,7 +237,7 @@ impl Timekeeper {
             timed.unwrap_or(self.calendar.ns_at(run, slot)) - self.calendar.ns_at(run, 0);
         let played = SignedDuration::from_nanos(played_ns.try_into().ok()?);
         let (at, is_timed) = (Timestamp::now().checked_sub(played).ok()?, timed.is_some());
-        Some(RunStart { run, at, is_timed })
+        Some(RunStart::new(run, at, is_timed))
     }
 
     pub fn latest(&self) -> Time {
@@ -354,6 +387,14 @@ impl Timekeeper {
             }
         }
     }
+}
+
+#[test]
+fn a_run_s_start_follows_a_step_of_the_computer_s_clock() {
+    let (now, hour) = (Timestamp::now(), SignedDuration::from_hours(1));
+    let mut start = RunStart::new(3, now + hour, true);
+    start.booted_at += hour;
+    assert!(start.by_present_clock().duration_since(now).abs() < hour / 60);
 }
 
 #[cfg(test)]

@@ -317,6 +317,8 @@ impl Draft {
         if self.shared.contains_key(ANNOUNCEMENT) {
             create_private_file(&folder.epoch(roster.epoch).join(AWAITED), &[])?;
         }
+        let boot = crate::machine::boot_in(Path::new("/")).unwrap_or_default();
+        create_private_file(&folder.made_in(), boot.as_bytes())?;
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };
             create_private_file(&folder.never_started(), mark.as_bytes())?;

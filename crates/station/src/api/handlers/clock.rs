@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use jiff::Timestamp;
 use quiet_mesh_core::Run;
 use tokio::time::{sleep, timeout};
 
@@ -85,7 +84,7 @@ fn is_next_run_due(state: &State, run_seen: Option<(Run, Instant)>) -> bool {
     let age = match run_seen {
         // A station that has started between two runs knows no earlier moment of the period.
         Some((run, since)) if timed.map(|it| it.run) < Some(run) => Some(since.elapsed()),
-        _ => timed.and_then(|it| Timestamp::now().duration_since(it.at).try_into().ok()),
+        _ => timed.and_then(|it| it.age()),
     };
     age.is_none_or(|it| it >= period(state))
 }
