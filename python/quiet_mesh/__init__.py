@@ -331,7 +331,7 @@ class Station(Sender):
                     {"error": "key-reused", "message": f"{message}: give a new order a new key"}
                 )
             body["withdrawn"] = True
-        report = self.call("/v1/orders", body)
+        report = self.call("/v1/orders", body | {"first": body.get("given") is None})
         if "given" in report:
             body.setdefault("given", report["given"])
             body.setdefault("place", report.get("place"))

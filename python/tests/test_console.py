@@ -151,3 +151,22 @@ def test_each_export_opens_in_gdal_and_holds_no_formula(site: Camp) -> None:
         assert features[2]["geometry"]["coordinates"] == [-112.100001, 36.100021]
         assert "37" in str(features[2]["properties"])
     assert "GPX holds only places" in site.run(f"export {ROVER} --by day --format gpx", code=2)
+
+
+def test_a_full_queue_of_orders_holds_up_no_other(camp: Camp) -> None:
+    url = camp.gateway("")
+    camp.play()
+    console(camp, 0)
+    camp.kill("3")
+
+    def send(key: str, to: int, urgent: bool = False) -> Any:
+        order = {"text": key, "to": to, "key": key, "urgent": urgent}
+        return json.loads(camp.get(f"{url}orders --json {json.dumps(order).replace(' ', '')}"))
+
+    for nth in range(65):
+        send(f"task-{nth}", 3)
+    until(lambda: send("flood", 2, urgent=True)["fate"] == "waiting")
+    assert [send(f"task-{it}", 3)["fate"] for it in (63, 64)] == ["waiting", "queued"]
+    # An inbox would list the order that has waited after this one.
+    until(lambda: send("stay", 3, urgent=True)["fate"] == "waiting")
+    until(lambda: send("task-64", 3).get("error") == "overtaken")

@@ -36,18 +36,30 @@ pub struct CarriedOrder {
     pub stale: bool,
 }
 
+/// Tells an order from every other: see [`CarriedOrder::identity`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct OrderIdentity(
+    StationId,
+    OrderId,
+    Option<StationId>,
+    String,
+    Option<Run>,
+    bool,
+);
+
 impl CarriedOrder {
-    /// What is the same each time that a run carries it.
-    pub fn identity(&self) -> Self {
-        CarriedOrder {
-            run: 0,
-            given: None,
-            place: 0,
-            last_run: None,
-            urgent: false,
-            stale: false,
-            ..self.clone().aged(None, &Numbering::default())
-        }
+    /// What is the same each time that a run carries it. A sender that has forgotten a key may use it again, with
+    /// the same text, and that is a new order. A resend keeps its `given`, though not always its `place`.
+    pub fn identity(&self) -> OrderIdentity {
+        let CarriedOrder {
+            from,
+            id,
+            to,
+            given,
+            urgent,
+            ..
+        } = *self;
+        OrderIdentity(from, id, to, self.text.clone(), given, urgent)
     }
 
     /// With its age once `last_run` has ended.

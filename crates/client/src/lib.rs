@@ -31,7 +31,7 @@ mod submission;
 mod total;
 mod transport;
 
-pub use carried_order::CarriedOrder;
+pub use carried_order::{CarriedOrder, OrderIdentity};
 pub use client::Client;
 pub use delivery::Delivery;
 pub use dropped::{DroppedInput, DroppedPage, Settlement};

@@ -38,6 +38,9 @@ pub struct NewOrder {
     /// The station takes it only to withdraw it, since a lost disk may have undone an earlier withdrawal.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub withdrawn: bool,
+    /// No station has acknowledged its key, so it is no repeat of a withdrawn order. [`Client::offer_order`] says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first: bool,
 }
 
 /// What a station says of an order that was sent to it.
@@ -120,6 +123,7 @@ impl NewOrder {
             given: None,
             place: None,
             withdrawn: false,
+            first: false,
         }
     }
 }

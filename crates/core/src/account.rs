@@ -25,7 +25,8 @@ use crate::storage::store::load;
 use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
 use crate::{
-    Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, StationId, Store, StoreError, Time,
+    Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, Sending, StationId, Store,
+    StoreError, Time,
 };
 
 #[derive(Clone)]
@@ -111,7 +112,9 @@ impl Account {
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
         let mut outbox = Outbox::load(store, &mut lineage)?;
-        (returns.iter()).for_each(|it| outbox.go_back(it.next_run(), 0, &mut lineage));
+        if keeper.was_put_back {
+            outbox.forget_receipts();
+        }
         // This may be an image from a clock that was ahead, whose original has committed the runs that it aborted.
         let last = lineage.saved_at.and_then(Time::run);
         let unproven = Some(lineage.proven_next_run()).filter(|&it| Some(it) <= last);
@@ -135,11 +138,6 @@ impl Account {
             saver,
             voter: Voter::default(),
         };
-        // A later store may have had any of them delivered.
-        if account.saver.keeper.was_put_back {
-            account.outbox.doubt(Some(Run::MAX));
-            account.save_outbox();
-        }
         account.doubt_orders();
         Ok(account)
     }
@@ -181,10 +179,15 @@ impl Account {
         Ok(Box::new((keeper, head, lineage)))
     }
 
-    /// Gives up the orders that another log may have offered.
+    /// Doubts the orders that another log may have offered.
     fn doubt_orders(&mut self) {
         let gap = self.saver.keeper.log.gaps.last();
-        if (self.outbox).doubt(gap.filter(|it| !it.is_handover).and_then(|it| it.row.run)) {
+        self.doubt_orders_through(gap.filter(|it| !it.is_handover).and_then(|it| it.row.run));
+    }
+
+    pub fn doubt_orders_through(&mut self, run: Option<Run>) {
+        let next_run = self.saver.lineage.proven_next_run();
+        if self.outbox.doubt(&self.fleet, run, next_run) {
             self.save_outbox();
         }
     }
@@ -357,12 +360,20 @@ impl Account {
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
-    pub fn order(&mut self, order: Order, first_run: Option<Run>) -> Result<(), OrderRefusal> {
+    pub fn order(
+        &mut self,
+        order: Order,
+        sending: Sending,
+        first_run: Option<Run>,
+    ) -> Result<(), OrderRefusal> {
         let now = Taking {
             first_run,
             proven: self.proven_runs(first_run.unwrap_or(0)),
+            is_recovering: self.is_recovering(),
+            sending,
         };
-        if (self.outbox).take(&self.fleet, self.id, order, now, &mut self.saver.lineage)? {
+        let sender = self.sender(&self.fleet, &self.snapshot);
+        if (self.outbox).take(sender, order, now, &mut self.saver.lineage)? {
             self.save_outbox();
         }
         Ok(())

@@ -102,7 +102,7 @@ pub use storage::log::records::{KEYS_KEPT, index_of};
 pub use storage::log::resend::Resend;
 pub use storage::log::taken::TakenKeys;
 pub use storage::log::total::{TotalFate, TotalReport};
-pub use storage::outbox::order::{Order, OrderFate, OrderRefusal};
+pub use storage::outbox::order::{Order, OrderFate, OrderRefusal, Sending};
 pub use storage::outcome::{Outcome, Recovery};
 pub use storage::saver::{Prepared, Save};
 pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};

@@ -78,6 +78,8 @@ impl Batch {
         let (fleet, since) = (&request.envelope.fleet, keys.since(&self.fleet, &request)?);
         let refuse =
             |error, why: &str, is_final| request.answer_with(refusal(error, why), is_final);
+        // Urgent orders have room of their own.
+        let reserve = request.queue().map_or(0, |it| usize::from(it.1) * MAX_OPEN);
         let answer = match first {
             _ if fleet.as_ref().is_some_and(|it| *it != self.fleet) => {
                 refuse("other-fleet", "its `fleet` is not this gateway's", true)
@@ -106,7 +108,7 @@ impl Batch {
                 "this key came before with another body, which stands",
                 true,
             ),
-            None if requests.lock().len() + self.new.len() >= MAX_OPEN => refuse(
+            None if requests.lock().len() + self.new.len() >= MAX_OPEN + reserve => refuse(
                 "busy",
                 &format!("{MAX_OPEN} requests are open: send this again later"),
                 false,

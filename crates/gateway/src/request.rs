@@ -132,7 +132,7 @@ impl Body {
             }
             Body::Order(it) => {
                 (first.given, first.place) = (it.given.take(), it.place.take());
-                first.is_withdrawn = std::mem::take(&mut it.withdrawn);
+                (first.is_withdrawn, it.first) = (std::mem::take(&mut it.withdrawn), false);
             }
             Body::Total(_) => {}
         }
@@ -644,6 +644,29 @@ impl Request {
             Body::Order(order) if !self.is_withdrawn => order.to.zip(self.order.0),
             _ => None,
         }
+    }
+
+    /// An order's addressee and urgency. The station has room of its own for each such queue.
+    pub fn queue(&self) -> Option<(Option<StationId>, bool)> {
+        match &self.body {
+            Body::Order(order) => Some((order.to, order.urgent)),
+            _ => None,
+        }
+    }
+
+    /// Refuses an order that the station had no room for, if an inbox would list it after the `later` one that the
+    /// station has now taken. Returns whether it has.
+    pub fn give_way_to(&mut self, later: &Request) -> bool {
+        let shares_inbox = (self.queue().zip(later.queue()))
+            .is_some_and(|((own, _), (other, _))| own.zip(other).is_none_or(|it| it.0 == it.1));
+        let has_rank =
+            self.order_place.is_some() || self.given().is_some() && self.given() < later.given();
+        let yields = shares_inbox && !has_rank && self.is_unsent() && !self.is_over;
+        if yields {
+            let why = "the station had no room for it, and a later order to the same rover has gone ahead: if it still holds, give it again with a new key";
+            (self.news, self.is_over) = (refusal("overtaken", why), true);
+        }
+        yields
     }
 
     /// An order's `given`.

@@ -270,6 +270,8 @@ impl Requests {
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
         let (mut has_moved, mut first_sent, mut has_waited) = (false, None, Vec::new());
+        // The queues of orders that the station has no room in, and the places of the orders that wait for it.
+        let (mut full, mut passed) = (BTreeSet::new(), Vec::new());
         for place in due {
             // A total makes way for greater ones.
             let Some((was_unsent, kind, is_late)) = self.lock().get(&place).map(|it| {
@@ -289,6 +291,10 @@ impl Requests {
             let Some(mut request) = self.lock().get(&place).cloned() else {
                 continue;
             };
+            if was_unsent && request.queue().is_some_and(|it| full.contains(&it)) {
+                passed.push(place);
+                continue;
+            }
             let mut saved = request.clone();
             // What covers it may be counted before its turn comes.
             if is_late {
@@ -360,11 +366,31 @@ impl Requests {
             }
             has_waited.extend((waits && !was_unsent).then_some(kind));
             has_moved |= error.is_none() && (was_unsent || request.is_unsent());
+            let is_busy = matches!(&error, Some(Error::Refused(it)) if it.error == "busy");
+            let full_queue = request.queue().filter(|_| is_busy && was_unsent);
             trouble = error.or(trouble);
+            if was_unsent && !request.is_unsent() && request.queue().is_some() {
+                passed.retain(|place| {
+                    let latest = changed
+                        .iter()
+                        .rfind(|it: &&Request| it.place == *place)
+                        .cloned();
+                    let Some(mut earlier) = latest.or_else(|| self.lock().get(place).cloned())
+                    else {
+                        return false;
+                    };
+                    let yields = earlier.give_way_to(&request);
+                    changed.extend(yields.then_some(earlier));
+                    !yields
+                });
+            }
             // A lost correction waits for the input that it corrects, which may come after it.
             let awaits_input = request.is_correction() && request.is_lost();
             let awaits_season = request.total().is_some_and(|it| it.season > status.season);
-            if request.is_unsent() && !request.is_over && !awaits_input && !awaits_season {
+            if let Some(queue) = full_queue {
+                full.insert(queue);
+                passed.push(place);
+            } else if request.is_unsent() && !request.is_over && !awaits_input && !awaits_season {
                 held_up.push(kind);
             }
             changed.extend((request != saved).then_some(request));

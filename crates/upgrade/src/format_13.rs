@@ -3,6 +3,8 @@
 //! The store and the log's second copy are converted apart, and compared afterwards. So what a step makes of a
 //! record of the log must follow from the records that both files have.
 
+mod orders;
+
 use anyhow::Result;
 use quiet_mesh_core::{Fleet, StationId};
 
@@ -12,7 +14,7 @@ use crate::records::Records;
 /// Converts the records of one subject. It goes by each record's own format, since a file can have several.
 type Step = fn(&mut Records, &Fleet, StationId) -> Result<()>;
 
-const STEPS: &[Step] = &[];
+const STEPS: &[Step] = &[orders::convert];
 
 /// All the `records` of one of `station`'s files, in today's layouts. An error says how they are damaged.
 pub fn to_format_13(records: Converted, fleet: &Fleet, station: StationId) -> Result<Converted> {

@@ -40,7 +40,7 @@ pub(crate) struct Snapshot<'a> {
 }
 
 /// Bytes that postcard has written already.
-struct Raw<'a>(&'a [u8]);
+pub(crate) struct Raw<'a>(pub &'a [u8]);
 
 impl Serialize for Raw<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -289,7 +289,13 @@ mod tests {
         let (class, roles) = (Class::new(4, 1, 3, 3), vec![Role::Rover; 4]);
         let fleet = Fleet::new(class, 0, roles, Arc::new(Census)).unwrap();
         let write = convert(records, None, &fleet).unwrap();
-        let store = MemoryStore(write.into_iter().collect());
+        let write = Vec::from_iter(write.into_iter().map(|it| (it.0.key(), it.1)));
+        let write = crate::to_format_13(write, &fleet, 0).unwrap().into_iter();
+        let store = MemoryStore(
+            write
+                .filter_map(|it| Some((Record::from_key(it.0)?, it.1)))
+                .collect(),
+        );
         let (keys, boot) = (Keys::new(&insecure_secret(0), 0), Boot::Restart { salt: 1 });
         let node = Node::boot(fleet, 0, keys, boot, &store).unwrap();
         (store, node)

@@ -56,7 +56,7 @@ impl Client {
     pub fn offer_order(&self, order: &mut NewOrder) -> Result<OrderReport, Error> {
         let report = match order.key.clone().zip(self.notes_of_orders()?) {
             Some((key, notes)) => self.order_by_notes(order, &key, &notes)?,
-            None => self.order(order)?,
+            None => self.order_as_known(order)?,
         };
         (order.given, order.place) = (order.given.or(report.given), order.place.or(report.place));
         Ok(report)
@@ -149,7 +149,7 @@ impl Client {
                 })),
             };
         }
-        let report = self.order(order)?;
+        let report = self.order_as_known(order)?;
         if let Some(given) = report.given.filter(|_| noted.is_none()) {
             // The station has taken it, and the caller has its `given` to keep.
             let place = report.place;
@@ -164,6 +164,14 @@ impl Client {
             );
         }
         Ok(report)
+    }
+
+    /// Its caller and its notes would have the `given` of any earlier sending.
+    fn order_as_known(&self, order: &NewOrder) -> Result<OrderReport, Error> {
+        self.order(&NewOrder {
+            first: order.given.is_none(),
+            ..order.clone()
+        })
     }
 
     fn notes_of_orders(&self) -> Result<Option<OrderNotes<'_>>, Error> {

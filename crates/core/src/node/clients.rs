@@ -6,7 +6,7 @@ use super::{Event, Node};
 use crate::storage::log::keeper::Step;
 use crate::{
     Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Receipt,
-    Refusal, Resend, Run, Screened, Store, StoreError, Time, Write,
+    Refusal, Resend, Run, Screened, Sending, Store, StoreError, Time, Write,
 };
 
 impl Node {
@@ -109,8 +109,19 @@ impl Node {
 
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).
     pub fn order(&mut self, order: Order) -> Result<(), OrderRefusal> {
+        self.order_as(order, Sending::First)
+    }
+
+    /// The same from a client that may not know whether it has sent the order before.
+    pub fn order_as(&mut self, order: Order, sending: Sending) -> Result<(), OrderRefusal> {
         let first_run = self.now.filter(|_| self.in_step).map(Time::next_run);
-        self.account.order(order, first_run)
+        self.account.order(order, sending, first_run)
+    }
+
+    /// How many acknowledged orders it has given up on a doubt, if it has done so within a day.
+    pub fn orders_given_up(&self) -> Option<u32> {
+        let next_run = self.account.saver.lineage.proven_next_run();
+        self.account.saved_outbox.given_up(&self.fleet, next_run)
     }
 
     /// Asks for a write. An [`Event::OrdersSaved`] follows if the disk works.

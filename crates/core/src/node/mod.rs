@@ -190,11 +190,9 @@ impl Node {
         self.account.move_into(home);
     }
 
-    /// Gives up its open orders, for a copy whose original may have stopped offering them.
+    /// Gives up its open orders but for the urgent ones, for a copy whose original may have stopped offering them.
     pub fn doubt_open_orders(&mut self) {
-        if self.account.outbox.doubt(Some(Run::MAX)) {
-            self.account.save_outbox();
-        }
+        self.account.doubt_orders_through(Some(Run::MAX));
     }
 
     /// Has it count toward no quorum until it has caught up, as a copy does. It keeps its orders.

@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 
 use super::entry::bid_field;
 use super::{Digest, Entry, hash};
-use crate::algorithms::BID_BITS;
+use crate::algorithms::{BID_BITS, ORDERS};
 use crate::fleet::lengths::room::{MAX_SENDERS, ORDER_OVERHEAD};
-use crate::{Fleet, OrderId, Run, StationId};
+use crate::{Decision, Fleet, OrderId, Run, StationId};
 
 const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
@@ -29,6 +29,7 @@ const WAIT_STEP: Run = 16;
 const PARTS: usize = 1 << SIZE_BITS;
 
 /// Stands for an order's id, addressee and text. A sender with a lost disk may take two orders with one id.
+/// An urgent order's also has its `given`, so that no receipt or withdrawal of an earlier one can stop it.
 pub(crate) type Content = [u8; 8];
 
 /// An order as it travels, and as a result shows it.
@@ -72,11 +73,11 @@ pub struct Moment {
 }
 
 impl Moment {
-    /// A greater place would take a byte more than a letter has room for.
-    pub(crate) const LAST_PLACE: u32 = 1023;
+    /// A place above 1,023 takes a byte more. A short text leaves that over from its length, and a bundle has few long ones.
+    pub(crate) const LAST_PLACE: u32 = (1 << 16) - 1;
 
     /// A start leaves the places before this one to the orders of its period that its log may lack.
-    pub(crate) const AFTER_A_START: u32 = 512;
+    pub(crate) const AFTER_A_START: u32 = 8192;
 }
 
 impl From<u64> for Moment {
@@ -146,7 +147,43 @@ impl Terms {
 
 impl Letter {
     pub fn content(&self) -> Content {
-        content(self.id, self.to, &self.text)
+        content(self.id, self.to, &self.text, self.urgent_since())
+    }
+
+    pub fn urgent_since(&self) -> Option<Run> {
+        self.is_urgent().then_some(self.given.run)
+    }
+
+    /// Those that a `decision` [shows](Self::shown), each with its sender.
+    pub fn all_in(decision: &Decision) -> Vec<(StationId, Letter)> {
+        #[derive(Deserialize)]
+        struct Shown {
+            id: OrderId,
+            from: StationId,
+            to: Option<StationId>,
+            text: String,
+            #[serde(default)]
+            given: Run,
+            #[serde(default)]
+            place: u32,
+            last_run: Option<Run>,
+            #[serde(default)]
+            urgent: bool,
+        }
+        let shown = Vec::<Shown>::deserialize(&decision.result[ORDERS]).unwrap_or_default();
+        Vec::from_iter(shown.into_iter().map(|it| {
+            let letter = Letter {
+                id: it.id,
+                given: Moment {
+                    run: it.given,
+                    place: it.place,
+                },
+                terms: Terms::new(it.last_run, it.urgent),
+                to: it.to,
+                text: it.text,
+            };
+            (it.from, letter)
+        }))
     }
 
     pub fn last_run(&self) -> Option<Run> {
@@ -180,8 +217,14 @@ impl Letter {
     }
 }
 
-pub(crate) fn content(id: OrderId, to: Option<StationId>, text: &str) -> Content {
-    (hash(&(to, text)) ^ u64::from_le_bytes(id.0)).to_le_bytes()
+pub(crate) fn content(
+    id: OrderId,
+    to: Option<StationId>,
+    text: &str,
+    urgent_since: Option<Run>,
+) -> Content {
+    let body = urgent_since.map_or_else(|| hash(&(to, text)), |run| hash(&(to, text, run)));
+    (body ^ u64::from_le_bytes(id.0)).to_le_bytes()
 }
 
 impl Item<'_> {
@@ -322,4 +365,35 @@ pub(super) fn with_lot(bid: u32, lot: u8) -> u32 {
 
 fn room(fleet: &Fleet) -> usize {
     fleet.needs().order_bytes + ORDER_OVERHEAD
+}
+
+#[test]
+fn letters_with_the_last_place_fit_a_bundle_s_room() {
+    use crate::fleet::lengths::room::bundle_room;
+    for (order_bytes, len) in [16, 128, 512, 1024]
+        .into_iter()
+        .flat_map(|it| (0..=it).map(move |len| (it, len)))
+    {
+        let run = u32::MAX.into();
+        let letter = Letter {
+            id: OrderId::of_key(""),
+            given: Moment {
+                run,
+                place: Moment::LAST_PLACE,
+            },
+            terms: Terms::Urgent(Some(run)),
+            to: Some(9_999),
+            text: "x".repeat(len),
+        };
+        let count = (order_bytes + ORDER_OVERHEAD) / Item::Letter(&letter).size();
+        let bundle = Bundle {
+            letters: vec![letter; count],
+            ..Bundle::default()
+        };
+        let bytes = postcard::to_allocvec(&bundle).unwrap().len();
+        assert!(
+            bytes <= bundle_room(order_bytes),
+            "{count} of {len} bytes take {bytes}"
+        );
+    }
 }

@@ -31,7 +31,7 @@ pub enum Record {
     Learned(Run),
     /// The orders that wait for a run.
     Outbox,
-    /// What of those must outlive the store.
+    /// What the station may have lost of its orders, and what it still owes for those that have ended.
     OrderLog,
     /// The runs that the snapshot builds on, though they were not known to have committed.
     Adopted,
@@ -123,6 +123,7 @@ impl Record {
         matches!(
             self,
             Record::Log
+                | Record::Outbox
                 | Record::OrderLog
                 | Record::Input(_)
                 | Record::Session(_)

@@ -201,3 +201,108 @@ fn deliver_and_put_back_the_stores(senders_log: OwnEntry) {
         assert_eq!(fleet.inbox(id), ["flood"], "rover {id} lacks it");
     }
 }
+
+fn urgent(text: &str) -> Order {
+    Order {
+        is_urgent: true,
+        ..order(text)
+    }
+}
+
+#[test]
+fn an_open_order_outlasts_a_lost_or_restored_store() {
+    for has_backup in [false, true] {
+        let mut fleet = Fleet::new();
+        let backup = has_backup.then(|| fleet.0[X].store.clone());
+        fleet.play(1);
+        fleet.order();
+        fleet.put_back(X, &backup.unwrap_or_default(), Kept);
+        fleet.play(4);
+        assert_eq!(fleet.inbox(WITNESS), ["go"]);
+    }
+}
+
+#[test]
+fn a_key_that_comes_again_with_another_urgency_is_refused_while_open_and_after() {
+    for [first, second] in [[order("go"), urgent("go")], [urgent("go"), order("go")]] {
+        let mut fleet = Fleet::new();
+        fleet.0.order(X, first.clone()).unwrap();
+        for _ in 0..4 {
+            assert_eq!(
+                fleet.0.order(X, second.clone()),
+                Err(OrderRefusal::KeyReused)
+            );
+            fleet.0.order(X, first.clone()).unwrap();
+            fleet.play(1);
+        }
+        assert_eq!(fleet.inbox(WITNESS), ["go"]);
+    }
+}
+
+#[test]
+fn no_receipt_or_withdrawal_of_earlier_hardware_stops_an_urgent_order_with_the_same_key() {
+    for is_withdrawn in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.0.order(X, urgent("help")).unwrap();
+        is_withdrawn.then(|| fleet.withdraw(order("help").id));
+        fleet.play(2);
+        let before = fleet.inbox(WITNESS).len();
+        fleet.swap_hardware();
+        fleet.0.order(X, urgent("help")).unwrap();
+        fleet.play(5);
+        assert_eq!(fleet.inbox(WITNESS).len(), before + 1);
+    }
+}
+
+#[test]
+fn an_undated_copy_of_an_order_whose_withdrawal_is_forgotten_is_never_carried() {
+    for runs_before_copy in [0, 3] {
+        let mut fleet = Fleet::new();
+        for it in ["go".to_owned()]
+            .into_iter()
+            .chain((0..20).map(|it| it.to_string()))
+        {
+            fleet.0.order(X, order(&it)).unwrap();
+            fleet.withdraw(order(&it).id);
+            fleet.play(1);
+        }
+        fleet.wipe(Lost);
+        (0..runs_before_copy).for_each(|_| _ = fleet.play(1));
+        let mut answer = Ok(());
+        fleet.0[X].call(|node, _| {
+            answer = node.order_as(order("go"), quiet_mesh_core::Sending::MayBeRepeat)
+        });
+        assert_eq!(
+            answer.err(),
+            (runs_before_copy > 0).then_some(OrderRefusal::Undated)
+        );
+        fleet.0.order(X, order("new")).unwrap();
+        fleet.play(5);
+        assert_eq!(fleet.inbox(WITNESS), ["new"]);
+    }
+}
+
+#[test]
+fn many_orders_of_one_period_keep_their_ranks_and_their_withdrawals_their_force() {
+    let mut fleet = Fleet::new();
+    fleet.0.restart(X).unwrap();
+    let orders = Vec::from_iter((0..1_200).map(|it| order(&it.to_string())));
+    for it in &orders {
+        fleet.0.order(X, it.clone()).unwrap();
+        fleet.withdraw(it.id);
+    }
+    let places = orders
+        .iter()
+        .map(|it| fleet.0[X].node.order_place(it.id).unwrap());
+    assert!(places.is_sorted_by(|a, b| a < b));
+    let last = orders[orders.len() - 1].id;
+    let has_ended = |_| {
+        fleet.play(1);
+        fleet.order_fate(last) == Some(OrderFate::Withdrawn)
+    };
+    assert!((0..orders.len()).any(has_ended));
+    for it in orders {
+        fleet.0.order(X, it.clone()).unwrap();
+        assert_eq!(fleet.order_fate(it.id), Some(OrderFate::Withdrawn));
+    }
+}

@@ -25,6 +25,13 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
         dropped_inputs(&state),
+        state.node.orders_given_up().map(|count| {
+            format!(
+                "the station runs from a copy or an old disk, and has given up {count} of the orders that it \
+                 acknowledged, since they may have been withdrawn. They are `unknown`: give each that still holds \
+                 again, with a new key. This alarm lasts a day"
+            )
+        }),
         lone_relay(&state),
         lost_vote(&state),
         lone_epoch(&state),

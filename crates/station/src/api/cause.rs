@@ -21,6 +21,7 @@ pub(super) enum Cause {
     BadEpoch,
     TooLarge,
     KeyReused,
+    Undated,
     UnknownField,
     WrongChange,
     Overflow,
@@ -56,8 +57,8 @@ impl Cause {
             WrongMethod => 405,
             NotARover | ShutOut | Unsettled | NoRoom | NoReports | BadEpoch | SeasonClosed => 409,
             TooLarge => 413,
-            KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong
-            | TooLate | Superseded => 422,
+            KeyReused | Undated | UnknownField | WrongChange | Overflow | Underflow | NotLost
+            | TooLong | TooLate | Superseded => 422,
             StoreDamaged => 500,
             NoTimeLock | Busy | QueueFull | NotSaved | StoreUnreadable => 503,
         }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use quiet_mesh_client::{CarriedOrder, RunReport, RunStatus};
+use quiet_mesh_client::{CarriedOrder, OrderIdentity, RunReport, RunStatus};
 use quiet_mesh_core::{KEPT_RUNS, Numbering, Run, RunCount, StoreError};
 use serde::Serialize;
 
@@ -80,7 +80,7 @@ pub(super) struct Events {
     cursor: Cursor,
     alarms: Option<Vec<String>>,
     /// A sender that hears no receipt has a later run carry its order again.
-    orders: HashSet<CarriedOrder>,
+    orders: HashSet<OrderIdentity>,
 }
 
 impl Cursor {

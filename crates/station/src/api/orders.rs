@@ -45,7 +45,10 @@ impl From<OrderRefusal> for Failure {
     fn from(refusal: OrderRefusal) -> Self {
         let cause = match refusal {
             OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime => Cause::NoTimeLock,
-            OrderRefusal::Busy(_) => Cause::Busy,
+            OrderRefusal::Busy(_) | OrderRefusal::Withdrawing(_) | OrderRefusal::NoRank => {
+                Cause::Busy
+            }
+            OrderRefusal::Undated => Cause::Undated,
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,
             OrderRefusal::KeyReused => Cause::KeyReused,

@@ -47,7 +47,7 @@ fn an_order_outlives_a_restart_reaches_a_rover_that_was_down_and_is_sent_again_a
     let order = NewOrder::new("return", None);
     let id = site.client(0).order(&order).unwrap().id;
     site.stop(0);
-    std::fs::remove_dir_all(site.path("fleet/station-0/state")).unwrap();
+    site.folder(0).wipe().unwrap();
     site.start_stations([0]);
     assert_eq!(site.order_status(0, id), OrderStatus::NoRecord);
     site.play_through(6);
@@ -231,8 +231,7 @@ fn no_withdrawn_order_comes_back_after_a_lost_store_however_many_there_were() {
             .iter()
             .map(|it| site.client(0).order(it).unwrap().status),
     );
-    assert_eq!(statuses[..6], [OrderStatus::Unknown; 6]);
-    assert_eq!(statuses[6..70], [OrderStatus::Withdrawing; 64]);
+    assert_eq!(statuses[..70], [OrderStatus::Withdrawing; 70]);
     site.play_through(5);
     let last = site.client(0).order(&orders[69]).unwrap();
     assert_eq!(last.status, OrderStatus::Withdrawn);
@@ -256,6 +255,37 @@ fn a_copied_folder_offers_only_the_orders_that_it_has_taken_itself() {
     site.play_through(3);
     assert_eq!(texts(&site, 1), ["camp"]);
     assert_eq!(site.order_status(0, withdrawn), OrderStatus::Unknown);
+    let alarms = site.client(0).status().unwrap().alarms;
+    assert!(
+        alarms
+            .iter()
+            .any(|it| it.contains("given up 1 of the orders"))
+    );
+}
+
+#[test]
+fn an_urgent_order_outlasts_a_new_card_and_the_loss_of_either_file() {
+    let new_card = |site: &Site| {
+        copy_folder(site.folder(0).path(), &site.path("card"));
+        std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+        std::fs::rename(site.path("card"), site.folder(0).path()).unwrap();
+    };
+    let lose_store = |site: &Site| std::fs::remove_dir_all(site.file(0, "state")).unwrap();
+    let lose_log = |site: &Site| std::fs::remove_file(site.file(0, "identity/own-entry")).unwrap();
+    for fault in [new_card, lose_store, lose_log] {
+        let mut site = Site::start(&with_orders(rovers(4)));
+        site.play_through(0);
+        let help = NewOrder {
+            urgent: true,
+            ..NewOrder::new("help", None)
+        };
+        site.client(0).order(&help).unwrap();
+        site.stop(0);
+        fault(&site);
+        site.start_stations([0]);
+        site.play_through(4);
+        assert_eq!(texts(&site, 1), ["help"]);
+    }
 }
 
 #[test]

@@ -1,4 +1,7 @@
 //! The orders that this station has taken, until they have arrived and for a while after.
+//!
+//! The outbox is part of the log, so it outlasts the loss of either file. Invariants: no order is forgotten while
+//! the station still works on it, and no urgent order is given up on a doubt.
 
 pub(crate) mod moments;
 pub(crate) mod order;
@@ -6,28 +9,30 @@ mod order_log;
 mod owed;
 mod withdrawals;
 
-use alloc::collections::VecDeque;
-use alloc::string::String;
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use self::moments::Placing;
-use self::order::{MAX_URGENT_LEN, Order, OrderFate, OrderRefusal, Summary};
+use self::order::{MAX_URGENT_LEN, Order, OrderFate, OrderRefusal, Sending, Summary};
 use self::order_log::OrderLog;
 use self::owed::Owed;
-use crate::algorithms::ORDERS;
 use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
-use crate::snapshot::orders::{Brought, Item, Letter, Moment, Note, Receipt, Terms, content};
+use crate::snapshot::orders::{Brought, Item, Letter, Moment, Note, Receipt, Terms};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
 use crate::{Decision, Fleet, KEPT_RUNS, OrderId, Record, Run, StationId, Store, StoreError};
 
-/// The most orders whose fate a station remembers once they no longer wait.
-const MAX_ENDED: usize = 1024;
+/// A station remembers so many orders that are withdrawn, and as many that have ended otherwise. It takes no new
+/// order while as many withdrawals wait for a run.
+const MAX_ENDED: usize = 4096;
+
+/// For so long, a request may be repeated with nothing but its key.
+const DAY_NS: u64 = 86_400 * 1_000_000_000;
 
 /// Once so many orders wait for single rovers, each rover has room for only a few. So the outbox is bounded,
 /// and rovers that never answer cannot take the room of the others.
@@ -50,6 +55,10 @@ pub(crate) struct Outbox {
     received: VecDeque<Receipt>,
     /// The last run that spread each open urgent order.
     heard: Vec<(OrderId, Run)>,
+    /// The open orders that came with no date during a recovery. Each may be the repeat of one that was withdrawn.
+    undated: Vec<OrderId>,
+    /// How many open orders it has given up on a doubt, and the run that was next when it last did.
+    given_up: Option<(u32, Run)>,
     /// It has a record of its own.
     #[serde(skip)]
     log: OrderLog,
@@ -73,6 +82,9 @@ pub(crate) struct Taking {
     pub first_run: Option<Run>,
     /// Whatever the clock reads, the runs before this one have started.
     pub proven: Run,
+    /// Whether the log may have a gap that it has yet to learn of.
+    pub is_recovering: bool,
+    pub sending: Sending,
 }
 
 /// A rover, and what it knows of the fleet.
@@ -86,29 +98,33 @@ pub(crate) struct Sender<'a> {
     pub other_log_until: Option<Run>,
 }
 
-/// An order as a result shows it.
-#[derive(Deserialize)]
-struct Shown {
-    id: OrderId,
-    from: StationId,
-    to: Option<StationId>,
-    text: String,
+impl Sender<'_> {
+    /// Whether another log may have withdrawn an order that was `given` then or later, and the snapshot forgotten that.
+    fn may_have_lost_withdrawal(self, given: Run) -> bool {
+        Some(given) <= (self.snapshot.forgotten_withdrawals()).min(self.other_log_until)
+    }
+}
+
+fn runs_a_day(fleet: &Fleet) -> Run {
+    DAY_NS.div_ceil(fleet.class().period_ns())
 }
 
 impl Outbox {
     pub fn load(store: &dyn Store, lineage: &mut Lineage) -> Result<Self, StoreError> {
         let mut outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
-        outbox.log = OrderLog::load(store, outbox.ended.iter(), lineage)?;
-        // The store may be older than the log.
-        for withdrawn in outbox.log.withdrawn.clone() {
-            outbox.open.retain(|it| it.letter.id != withdrawn.id);
-            match outbox.ended.iter_mut().find(|it| it.id == withdrawn.id) {
-                Some(ended) if withdrawn.fate != OrderFate::Unknown => *ended = withdrawn,
-                Some(_) => {}
-                None => outbox.remember(withdrawn),
+        outbox.log = OrderLog::load(store)?;
+        for marked in order_log::take_marks(lineage, &mut outbox.log.forgotten) {
+            outbox.open.retain(|it| it.letter.id != marked.id);
+            if outbox.find(marked.id).is_none() {
+                outbox.remember(marked);
             }
         }
         Ok(outbox)
+    }
+
+    /// The store is older than the log, and may lack the orders that these receipts would vouch for.
+    pub fn forget_receipts(&mut self) {
+        (self.owed, self.received) = Default::default();
     }
 
     pub fn records(&self) -> [(Record, Vec<u8>); 2] {
@@ -125,15 +141,15 @@ impl Outbox {
         before < Some(run)
     }
 
-    /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
+    /// Takes an order, unless it has been taken before. Returns whether it is new.
     pub fn take(
         &mut self,
-        fleet: &Fleet,
-        from: StationId,
+        sender: Sender<'_>,
         order: Order,
         now: Taking,
         lineage: &mut Lineage,
     ) -> Result<bool, OrderRefusal> {
+        let (fleet, from) = (sender.fleet, sender.id);
         let (id, taken) = (order.id, now.first_run.unwrap_or(0));
         let run = order.given.map_or(taken, |given| given.min(taken));
         let placing = match (order.given, order.place) {
@@ -146,7 +162,7 @@ impl Outbox {
             }
             _ => Placing::Next,
         };
-        let given = lineage.moment(id, run, placing);
+        let given = lineage.moment(id, run, placing, self.moments());
         let letter = Letter {
             id,
             given,
@@ -160,20 +176,21 @@ impl Outbox {
         let (len, most) = (letter.text.len(), fleet.needs().order_bytes);
         let mut parties = [from].into_iter().chain(letter.to);
         let stranger = parties.find(|&id| !fleet.is_rover(id));
-        let may_have_withdrawn = order.given.is_some_and(|it| Some(it) <= self.log.forgotten);
+        let may_be_withdrawn = !letter.is_urgent() && !lineage.knows_order(id);
+        let is_undated =
+            may_be_withdrawn && order.given.is_none() && now.sending == Sending::MayBeRepeat;
+        let a_day_ago = taken.saturating_sub(runs_a_day(fleet));
         let was_taken_before = order.given.is_some()
             && (lineage.knows_order(id) || Some(run) <= self.log.lacks_through);
         match self.find(id) {
             _ if letter.is_urgent() && len > MAX_URGENT_LEN && MAX_URGENT_LEN < most => {
                 return Err(OrderRefusal::TooLongToBeUrgent(len));
             }
-            Some(first) if first.may_be_of(&letter) => {
-                let is_news = |it: &Letter| it.id == id && letter.is_urgent() && !it.is_urgent();
-                let open = self.open.iter_mut().find(|it| is_news(&it.letter));
-                return Ok(open.map(|it| it.letter.terms = letter.terms).is_some());
-            }
+            Some(first) if first.may_be_of(&letter) => return Ok(false),
             Some(_) => return Err(OrderRefusal::KeyReused),
-            None if may_have_withdrawn && !lineage.knows_order(id) => {
+            None if may_be_withdrawn
+                && order.given.is_some_and(|it| Some(it) <= self.log.forgotten) =>
+            {
                 self.remember(Summary::new(&letter, OrderFate::Unknown));
                 return Ok(true);
             }
@@ -193,8 +210,16 @@ impl Outbox {
                 return Err(OrderRefusal::UnprovenTime);
             }
             None if letter.is_past(given.run) => return Err(OrderRefusal::TooLate(taken)),
+            None if is_undated
+                && (Some(a_day_ago) <= self.log.forgotten
+                    || sender.may_have_lost_withdrawal(a_day_ago)) =>
+            {
+                return Err(OrderRefusal::Undated);
+            }
             None => {
                 self.check_room(&letter)?;
+                self.undated
+                    .extend((is_undated && now.is_recovering).then_some(id));
                 self.taken_before.extend(was_taken_before.then_some(id));
                 self.open.push_back(Open {
                     letter,
@@ -212,6 +237,17 @@ impl Outbox {
 
     /// Urgent orders have room of their own.
     fn check_room(&self, letter: &Letter) -> Result<(), OrderRefusal> {
+        let share = 1 + usize::from(letter.is_urgent());
+        let withdrawing = self
+            .ended
+            .iter()
+            .filter(|it| it.fate == OrderFate::Withdrawing)
+            .count();
+        if withdrawing >= share * MAX_ENDED {
+            return Err(OrderRefusal::Withdrawing(withdrawing));
+        } else if !moments::has_rank(letter) {
+            return Err(OrderRefusal::NoRank);
+        }
         let queue = |it: &Letter| (it.to, it.is_urgent());
         let waiting = (self.open.iter())
             .filter(|it| queue(&it.letter) == queue(letter))
@@ -245,6 +281,18 @@ impl Outbox {
         self.fate(id, |run| is_over(run) && !is_overtaken)
     }
 
+    /// When each of its orders was given.
+    fn moments(&self) -> impl Iterator<Item = Moment> {
+        let ended = self.ended.iter().filter_map(|it| Some(it.span?.0));
+        self.open.iter().map(|it| it.letter.given).chain(ended)
+    }
+
+    /// How many orders it has given up on a doubt, if it has done so in the day before `run`.
+    pub fn given_up(&self, fleet: &Fleet, run: Run) -> Option<u32> {
+        let (count, last) = self.given_up?;
+        (run <= last + runs_a_day(fleet)).then_some(count)
+    }
+
     pub fn given(&self, id: OrderId) -> Option<Moment> {
         Some(self.find(id)?.span?.0)
     }
@@ -272,13 +320,16 @@ impl Outbox {
             snapshot,
             ..
         } = sender;
-        let is_open = |letter: &Letter| latest.open.iter().any(|it| it.letter.id == letter.id);
+        let still_open = BTreeSet::from_iter(latest.open.iter().map(|it| it.letter.id));
+        let is_open = |letter: &Letter| still_open.contains(&letter.id);
         let is_due = |letter: &Letter, carried| {
             !letter.is_past(run) && !snapshot.holds_back(fleet, id, letter, carried)
         };
         let holders = |it: &Open| latest.holders.iter().find(|own| own.0 == it.letter.id);
         let offered = (self.open.iter()).filter(|it| {
-            it.taken <= run && is_open(&it.letter) && !it.may_have_been_withdrawn(sender)
+            it.taken <= run
+                && is_open(&it.letter)
+                && !it.may_have_been_withdrawn(sender, &self.undated)
         });
         let due = offered.clone().filter(|it| {
             holders(it).is_none_or(|it| snapshot.has_any_but(fleet, &it.1))
@@ -308,6 +359,9 @@ impl Outbox {
                     },
                 )
             });
+        let unannounced = self.log.unannounced.iter();
+        let withdrawals =
+            withdrawals.chain(unannounced.map(|&content| (run + 1, Note::Withdrawal { content })));
         let notes = withdrawals.chain(self.owed.notes(id, run, named, snapshot));
         let notes = notes.map(|(since, note)| (since, Item::Note(note)));
         let waiting = Vec::from_iter(open.chain(broadcasts).chain(notes));
@@ -357,9 +411,8 @@ impl Outbox {
         heard: Vec<Brought>,
         decision: Option<&Decision>,
     ) -> Vec<Value> {
-        let shown = decision.and_then(|it| Vec::<Shown>::deserialize(&it.result[ORDERS]).ok());
-        let shown = shown.iter().flatten();
-        let mut known = Vec::from_iter(shown.map(|it| (it.from, content(it.id, it.to, &it.text))));
+        let shown = decision.map(Letter::all_in).unwrap_or_default();
+        let mut known = Vec::from_iter(shown.iter().map(|(from, it)| (*from, it.content())));
         let mut received = Vec::new();
         for Brought {
             from,
@@ -421,17 +474,16 @@ impl Outbox {
         decision: &Decision,
         next_run: Run,
     ) -> bool {
-        let orders = Vec::<Shown>::deserialize(&decision.result[ORDERS]).unwrap_or_default();
-        let mut is_concerned = false;
-        for order in orders.iter().filter(|it| it.to.is_none_or(|to| to == id)) {
+        let (orders, mut is_concerned) = (Letter::all_in(decision), false);
+        for (from, letter) in orders.iter().filter(|it| it.1.to.is_none_or(|to| to == id)) {
             let receipt = Receipt {
-                from: order.from,
-                content: content(order.id, order.to, &order.text),
+                from: *from,
+                content: letter.content(),
                 run,
-                is_for_all: order.to.is_none(),
+                is_for_all: letter.to.is_none(),
             };
             self.owe(next_run, receipt);
-            if order.from == id {
+            if *from == id {
                 self.log.hold_result(receipt.content, run);
             }
             is_concerned = true;
@@ -455,11 +507,13 @@ impl Outbox {
         }
         self.settle_withdrawals(sender);
         let (next_run, forgotten) = (count(snapshot.run()), snapshot.forgotten_receipts());
+        let undated = self.undated.clone();
+        self.give_up(sender.fleet, next_run, |it| {
+            it.may_have_been_withdrawn(sender, &undated)
+        });
         self.end(OrderFate::Unknown, |it| {
             // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
-            let may_have_missed_receipt = it.letter.is_past(next_run)
-                && before.max(it.carried).max(Some(it.taken)) <= forgotten;
-            may_have_missed_receipt || it.may_have_been_withdrawn(sender)
+            it.letter.is_past(next_run) && before.max(it.carried).max(Some(it.taken)) <= forgotten
         });
         self.owed.settle(id, proposal, snapshot);
         for &receipt in &self.received {
@@ -488,9 +542,13 @@ impl Outbox {
         self.end(OrderFate::Withdrawing, |it| {
             withdrawn.iter().any(|own| own.0 == it.letter.content())
         });
-        let is_withdrawing = |content| {
-            (self.ended.iter()).any(|it| (it.content, it.fate) == (content, OrderFate::Withdrawing))
-        };
+        (self.log.unannounced).retain(|it| withdrawn.iter().all(|own| own.0 != *it));
+        let withdrawing = self
+            .ended
+            .iter()
+            .filter(|it| it.fate == OrderFate::Withdrawing);
+        let withdrawing = BTreeSet::from_iter(withdrawing.map(|it| it.content));
+        let is_withdrawing = |content| withdrawing.contains(&content);
         for content in (self.log.withdrawals).settle((fleet, snapshot), withdrawn, is_withdrawing) {
             let mut others = snapshot.dispatches_of(sender.id, content);
             if !others
@@ -578,17 +636,19 @@ impl Outbox {
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
     /// have offered its orders from run `due` on.
     pub fn go_back(&mut self, next_run: Run, due: Run, lineage: &mut Lineage) {
+        let earlier = self.moments().filter(|it| it.run == next_run).max();
         for Open { letter, taken, .. } in &mut self.open {
             *taken = due.min(*taken);
             if letter.given.run > next_run {
-                letter.given = lineage.moment(letter.id, next_run, Placing::Next);
+                letter.given =
+                    lineage.moment(letter.id, next_run, Placing::Next, earlier.into_iter());
                 lineage.note_order(letter.id, letter.given);
             }
         }
-        let ended = self.ended.iter_mut().chain(&mut self.log.withdrawn);
-        for (given, _) in ended.flat_map(|it| &mut it.span) {
+        for (given, _) in self.ended.iter_mut().flat_map(|it| &mut it.span) {
             given.run = next_run.min(given.run);
         }
+        (self.given_up.iter_mut()).for_each(|it| it.1 = next_run.min(it.1));
         for run in [&mut self.log.forgotten, &mut self.log.lacks_through] {
             *run = Some(next_run).min(*run);
         }
@@ -599,13 +659,18 @@ impl Outbox {
 
     /// Until `run` is over, has every fate told as it was `before` that run's outcome was known.
     pub fn hold_until_deadline(&mut self, run: Run, before: &Outbox) {
-        let open = before.open.iter().map(|it| (it.letter.id, it.fate()));
-        let ended = before.ended.iter().map(|it| (it.id, it.fate));
+        let now = BTreeMap::from_iter(self.fates());
         let (last_run, last_told) = &before.before_deadline;
         let still_told = last_told.iter().copied().filter(|_| *last_run == run);
-        let changed = (open.chain(ended))
-            .filter(|&(id, fate)| self.find(id).is_none_or(|it| it.fate != fate));
+        let changed = before
+            .fates()
+            .filter(|(id, fate)| now.get(id) != Some(fate));
         self.before_deadline = (run, still_told.chain(changed).collect());
+    }
+
+    fn fates(&self) -> impl Iterator<Item = (OrderId, OrderFate)> {
+        let open = self.open.iter().map(|it| (it.letter.id, it.fate()));
+        open.chain(self.ended.iter().map(|it| (it.id, it.fate)))
     }
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
@@ -622,23 +687,45 @@ impl Outbox {
         });
         let told = self.before_deadline.1.iter_mut().filter(|it| it.0 == id);
         told.for_each(|it| it.1 = OrderFate::Withdrawing);
-        if let Some(order) = self.find(id) {
-            self.log.withdraw(order);
-        }
+        self.log.broadcasts.retain(|it| it.letter.id != id);
         lineage.forget_order(id);
     }
 
-    /// Gives up the orders that a later disk has offered to the runs `through` this one. Returns whether
-    /// there are any.
-    pub fn doubt(&mut self, through: Option<Run>) -> bool {
-        let open = self.open.len();
-        self.end(OrderFate::Unknown, |it| Some(it.taken) <= through);
-        self.open.len() < open
+    /// Another disk may have offered its orders to the runs `through` this one, and had them delivered or withdrawn.
+    /// It goes on with the urgent ones, and gives up the rest. Returns whether anything has changed.
+    pub fn doubt(&mut self, fleet: &Fleet, through: Option<Run>, next_run: Run) -> bool {
+        let before = (self.open.len(), self.taken_before.len());
+        let is_doubted = |it: &Open| Some(it.taken) <= through;
+        self.give_up(fleet, next_run, |it| {
+            is_doubted(it) && !it.letter.is_urgent()
+        });
+        for it in self.open.iter().filter(|it| is_doubted(it)) {
+            if !self.taken_before.contains(&it.letter.id) {
+                self.taken_before.push(it.letter.id);
+            }
+        }
+        before != (self.open.len(), self.taken_before.len())
+    }
+
+    fn give_up(&mut self, fleet: &Fleet, next_run: Run, goes: impl Fn(&Open) -> bool) {
+        let count = self.open.iter().filter(|it| goes(it)).count() as u32;
+        if count > 0 {
+            assert!(
+                self.open
+                    .iter()
+                    .all(|it| !goes(it) || !it.letter.is_urgent())
+            );
+            self.given_up = Some((
+                count + self.given_up(fleet, next_run).unwrap_or(0),
+                next_run,
+            ));
+            self.end(OrderFate::Unknown, goes);
+        }
     }
 
     fn find(&self, id: OrderId) -> Option<Summary> {
         let open = self.open.iter().find(|it| it.letter.id == id);
-        let mut ended = self.ended.iter().chain(&self.log.withdrawn);
+        let mut ended = self.ended.iter();
         open.map(|it| Summary::new(&it.letter, it.fate()))
             .or_else(|| ended.find(|it| it.id == id).cloned())
     }
@@ -652,19 +739,36 @@ impl Outbox {
         }
         let is_open = |id| self.open.iter().any(|it| it.letter.id == id);
         self.taken_before.retain(|&id| is_open(id));
+        self.undated.retain(|&id| is_open(id));
         self.holders.retain(|it| is_open(it.0));
         self.heard.retain(|it| is_open(it.0));
     }
 
     /// Changes the fate of orders that are no longer offered.
     fn amend(&mut self, fate: OrderFate, is_meant: impl Fn(&Summary) -> bool) {
-        let ended = self.ended.iter_mut().chain(&mut self.log.withdrawn);
-        (ended.filter(|it| is_meant(it))).for_each(|it| it.fate = fate);
+        (self.ended.iter_mut().filter(|it| is_meant(it))).for_each(|it| it.fate = fate);
     }
 
     fn remember(&mut self, ended: Summary) {
         self.ended.push_back(ended);
-        (self.ended).drain(..self.ended.len().saturating_sub(MAX_ENDED));
+        if self.ended.len() <= MAX_ENDED {
+            return;
+        }
+        let is_withdrawn = |it: &Summary| it.fate == OrderFate::Withdrawn;
+        let has_ended_otherwise =
+            |it: &Summary| !matches!(it.fate, OrderFate::Withdrawn | OrderFate::Withdrawing);
+        for is_alike in [is_withdrawn, has_ended_otherwise] {
+            let mut excess =
+                (self.ended.iter().filter(|it| is_alike(it)).count()).saturating_sub(MAX_ENDED);
+            self.ended.retain(|it| {
+                let goes = excess > 0 && is_alike(it);
+                excess -= usize::from(goes);
+                if goes && is_withdrawn(it) {
+                    self.log.forgotten = self.log.forgotten.max(Some(it.given()));
+                }
+                !goes
+            });
+        }
     }
 }
 
@@ -690,12 +794,14 @@ impl Open {
 
     /// Whether it was sent again after another log could have withdrawn it, in a run whose withdrawals the
     /// snapshot has forgotten.
-    fn may_have_been_withdrawn(&self, sender: Sender<'_>) -> bool {
-        let forgotten = sender.snapshot.forgotten_withdrawals();
-        let given = self.letter.given.run;
-        given < self.taken
+    fn may_have_been_withdrawn(&self, sender: Sender<'_>, undated: &[OrderId]) -> bool {
+        let given = match undated.contains(&self.letter.id) {
+            true => Some(self.taken.saturating_sub(runs_a_day(sender.fleet))),
+            false => Some(self.letter.given.run).filter(|&it| it < self.taken),
+        };
+        !self.letter.is_urgent()
             && self.carried.is_none()
-            && Some(given) <= forgotten.min(sender.other_log_until)
+            && given.is_some_and(|it| sender.may_have_lost_withdrawal(it))
     }
 
     fn fate(&self) -> OrderFate {

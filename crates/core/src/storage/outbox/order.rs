@@ -4,7 +4,7 @@ use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
 
-use crate::snapshot::orders::{Content, Letter, Moment};
+use crate::snapshot::orders::{Content, Letter, Moment, content};
 use crate::{OrderId, Run, StationId};
 
 /// The most bytes of an urgent order's text.
@@ -27,6 +27,15 @@ pub struct Order {
     pub given: Option<Run>,
     /// The place that this disk gave it among the orders with that `given`.
     pub place: Option<u32>,
+}
+
+/// What a client knows of an order that it gives no `given`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sending {
+    /// No station has acknowledged its key.
+    First,
+    /// A log that is lost may have.
+    MayBeRepeat,
 }
 
 /// What has become of an order that is on its sender's disk.
@@ -90,6 +99,32 @@ pub enum OrderRefusal {
     /// So many orders wait for the same addressee that the outbox takes no more.
     #[error("{0} orders for this addressee are waiting at this station already")]
     Busy(usize),
+    /// So many withdrawals wait for a run that it takes no more orders.
+    #[error(
+        "{0} withdrawals are waiting at this station: send this again once runs have committed some"
+    )]
+    Withdrawing(usize),
+    /// An inbox could not put it after the last.
+    #[error(
+        "this period has no place left for an order: send this again once the next run has started"
+    )]
+    NoRank,
+    /// It may be the repeat of one whose withdrawal nobody remembers.
+    #[error(
+        "the station has forgotten withdrawals of the last day, and this key may be among them: send it again with \
+         the `given` of its first answer, or with `\"first\": true` if it has never had one"
+    )]
+    Undated,
+}
+
+/// Stores hold these by their rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Urgency {
+    /// The order ended under an earlier release.
+    NotRecorded,
+    Plain,
+    /// With the run that its content was made of. A wrong clock can have an order dated anew.
+    Urgent(Run),
 }
 
 /// An order without its text.
@@ -101,6 +136,7 @@ pub(super) struct Summary {
     pub fate: OrderFate,
     /// When it was given and its last run, if they are known.
     pub span: Option<(Moment, Option<Run>)>,
+    pub urgency: Urgency,
 }
 
 impl Summary {
@@ -110,11 +146,20 @@ impl Summary {
             content: letter.content(),
             fate,
             span: Some((letter.given, letter.last_run())),
+            urgency: letter
+                .urgent_since()
+                .map_or(Urgency::Plain, Urgency::Urgent),
         }
     }
 
     pub fn may_be_of(&self, letter: &Letter) -> bool {
-        [letter.content(), Content::default()].contains(&self.content)
+        let urgent_since = match (self.urgency, letter.is_urgent()) {
+            (Urgency::Urgent(run), true) => Some(run),
+            (Urgency::Plain, false) | (Urgency::NotRecorded, _) => None,
+            _ => return false,
+        };
+        let content = content(letter.id, letter.to, &letter.text, urgent_since);
+        [content, Content::default()].contains(&self.content)
             && self.span.is_none_or(|it| it.1 == letter.last_run())
     }
 

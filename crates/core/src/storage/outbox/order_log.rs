@@ -1,10 +1,10 @@
-//! What a rover must know of its orders even after a lost store. It is kept with the log.
+//! What a rover knows of its orders beyond each one's own state: what it may have lost, and what it still owes.
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::order::{OrderFate, Summary};
+use super::order::{OrderFate, Summary, Urgency};
 use super::withdrawals::Withdrawals;
 use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
@@ -14,9 +14,9 @@ use crate::{Decision, LEARNABLE_RUNS, Record, Run, Store, StoreError};
 /// The value of [`Record::OrderLog`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct OrderLog {
-    /// The latest orders that a client has withdrawn, with their fates.
-    pub withdrawn: Vec<Summary>,
-    /// No order that those have pushed out was given for a later run.
+    /// The withdrawals that an earlier release has confirmed, and that no run is known to have committed.
+    pub unannounced: Vec<Content>,
+    /// No withdrawn order that the outbox has forgotten was given for a later run.
     pub forgotten: Option<Run>,
     /// A log that is lost may have taken orders for the runs up to this one.
     pub lacks_through: Option<Run>,
@@ -38,50 +38,12 @@ pub(super) struct Broadcast {
 }
 
 impl OrderLog {
-    /// A log that has no such record yet takes the withdrawals among the orders that have `ended`.
-    pub fn load<'a>(
-        store: &dyn Store,
-        ended: impl Iterator<Item = &'a Summary>,
-        lineage: &mut Lineage,
-    ) -> Result<Self, StoreError> {
-        let saved: Option<OrderLog> = load(store, Record::OrderLog)?;
-        let mut log = saved.unwrap_or_else(|| OrderLog::first(ended, lineage));
+    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        let mut log: OrderLog = load(store, Record::OrderLog)?.unwrap_or_default();
         for it in &mut log.broadcasts {
             it.lacks_result = Decision::known(it.run, store)?.is_none();
         }
         Ok(log)
-    }
-
-    fn first<'a>(ended: impl Iterator<Item = &'a Summary>, lineage: &mut Lineage) -> Self {
-        let mut log = OrderLog::default();
-        // Before this record, a withdrawal was a place that no order can have, and did not say what it was of.
-        let marks = (lineage.moments).extract_if(.., |it| it.1.place > Moment::LAST_PLACE);
-        let marks = Vec::from_iter(marks);
-        if marks.len() >= MAX_WAITING {
-            log.forgotten = marks.iter().map(|it| it.1.run).min();
-        }
-        log.withdrawn.extend(marks.into_iter().map(|it| Summary {
-            id: it.0,
-            content: Content::default(),
-            fate: OrderFate::Unknown,
-            span: None,
-        }));
-        (ended.filter(|it| it.fate == OrderFate::Withdrawn))
-            .for_each(|it| log.withdraw(it.clone()));
-        log
-    }
-
-    pub fn withdraw(&mut self, order: Summary) {
-        self.withdrawn.retain(|it| it.id != order.id);
-        self.broadcasts.retain(|it| it.letter.id != order.id);
-        self.withdrawn.push(order);
-        if self.withdrawn.len() > MAX_WAITING {
-            let oldest = self.withdrawn.remove(0);
-            let given = oldest
-                .span
-                .map_or(self.withdrawn[MAX_WAITING - 1].given(), |it| it.0.run);
-            self.forgotten = self.forgotten.max(Some(given));
-        }
     }
 
     pub fn add_broadcast(&mut self, letter: Letter, run: Run) {
@@ -108,30 +70,35 @@ impl OrderLog {
     }
 }
 
-#[test]
-fn a_log_that_only_marked_its_withdrawals_takes_what_the_outbox_knows_of_them() {
-    let ids = ["withdrawn", "expired", "lost with a store"].map(crate::OrderId::of_key);
-    let ended = [OrderFate::Withdrawn, OrderFate::Expired]
-        .into_iter()
-        .zip(ids);
-    let ended = Vec::from_iter(ended.map(|(fate, id)| Summary {
-        id,
-        content: [1; 8],
-        fate,
+/// Up to 0.14.0, the log marked a withdrawal by a place that no order can have, and did not say what it was of.
+pub(super) fn take_marks(lineage: &mut Lineage, forgotten: &mut Option<Run>) -> Vec<Summary> {
+    let marks = (lineage.moments).extract_if(.., |it| it.1.place > Moment::LAST_PLACE);
+    let marks = Vec::from_iter(marks);
+    if marks.len() >= MAX_WAITING {
+        *forgotten = marks.iter().map(|it| it.1.run).min().max(*forgotten);
+    }
+    Vec::from_iter(marks.into_iter().map(|it| Summary {
+        id: it.0,
+        content: Content::default(),
+        fate: OrderFate::Unknown,
         span: None,
-    }));
+        urgency: Urgency::NotRecorded,
+    }))
+}
+
+#[test]
+fn a_log_that_only_marked_its_withdrawals_gives_them_up_and_keeps_its_other_orders() {
+    let ids = ["withdrawn", "expired", "lost with a store"].map(crate::OrderId::of_key);
     let moment = |place| Moment { run: 3, place };
+    let places = [1 << 16, 1, 5 << 16].map(moment);
     let mut lineage = Lineage {
-        moments: ids
-            .into_iter()
-            .zip([1 << 16, 1, 5 << 16].map(moment))
-            .collect(),
+        moments: ids.into_iter().zip(places).collect(),
         ..Lineage::default()
     };
-    let log = OrderLog::first(ended.iter(), &mut lineage);
+    let marked = take_marks(&mut lineage, &mut None);
     assert_eq!(
-        Vec::from_iter(log.withdrawn.iter().map(|it| (it.id, it.fate))),
-        [(ids[2], OrderFate::Unknown), (ids[0], OrderFate::Withdrawn)]
+        Vec::from_iter(marked.iter().map(|it| (it.id, it.fate))),
+        [(ids[0], OrderFate::Unknown), (ids[2], OrderFate::Unknown)]
     );
     assert_eq!(lineage.moments, [(ids[1], moment(1))]);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quiet_mesh_client::{NewOrder, OrderReport, OrderStatus};
-use quiet_mesh_core::OrderId;
+use quiet_mesh_core::{OrderId, Sending};
 
 use super::{Answer, Handlers, SAVE_PATIENCE};
 use crate::api::cause::{Cause, Failure};
@@ -16,6 +16,10 @@ impl Handlers {
         self.check_store()?;
         self.check_is_in_force()?;
         let (has_key, is_withdrawn) = (order.key.is_some(), order.withdrawn);
+        let sending = match has_key && !order.first && !is_withdrawn {
+            true => Sending::MayBeRepeat,
+            false => Sending::First,
+        };
         let order = orders::order(order);
         let id = order.id;
         {
@@ -26,7 +30,7 @@ impl Handlers {
         }
         let is_unsaved = |status| status == OrderStatus::NoRecord;
         let take = |state: &mut State| {
-            let taken = state.node.order(order);
+            let taken = state.node.order_as(order, sending);
             taken.inspect(|()| {
                 if is_withdrawn {
                     state.node.withdraw(id)
