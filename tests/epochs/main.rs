@@ -17,6 +17,7 @@ mod missed;
 mod moves;
 mod old_fence;
 mod old_folders;
+mod old_rows;
 mod open;
 mod over_the_air;
 mod periods;

@@ -296,6 +296,7 @@ impl Account {
             caveat,
             holds_command: false,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
+            makeup: 0,
         };
         if let Some(Caveat::Behind(_)) = entry.caveat {
             let runs = &mut self.entered_behind;
@@ -325,7 +326,7 @@ impl Account {
             || entry.make_room_for_claim(
                 fleet.fields(),
                 run,
-                claimant_room(fleet.timing().frame_len),
+                claimant_room(fleet.timing().frame_len, fleet.fields().len()),
             );
         Some((entry, bundle.filter(|_| has_values)))
     }

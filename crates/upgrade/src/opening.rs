@@ -75,7 +75,9 @@ fn stints(head: &Head, ledger: &Ledger, counted: Option<Run>) -> Vec<Stint> {
         .zip(last)
         .filter(|it| it.0 <= it.1 && !head.is_displaced);
     Vec::from_iter(runs.map(|(first, last)| Stint {
-        writer: birthmark.map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1)),
+        writer: birthmark.map_or(Writer::Term(ledger.term()), |it| {
+            Writer::Claim((it << 1).into())
+        }),
         // The rover may have claimed in some of these runs. In a real epoch that would pass for a clone.
         epoch: u32::MAX,
         first,

@@ -137,6 +137,7 @@ fn released_run_ns(class: &Class) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use quiet_mesh_core::RowSize;
     use serde::Deserialize;
     use serde_json::{Value, json};
 
@@ -184,6 +185,26 @@ mod tests {
                 choices: Some(_)
             })
         ));
+    }
+
+    /// Each line is the `class` of a roster that 0.15.0 wrote, after its `travel_m`. Most have the shortest period
+    /// that it would take.
+    #[test]
+    fn every_fence_of_0_15_0_keeps_its_period_and_its_rovers_their_covers() {
+        let mut sizes = Vec::new();
+        for line in include_str!("../tests/classes-of-0.15.0").lines() {
+            let (travel_m, stored): (f64, Value) = serde_json::from_str(line).unwrap();
+            let class = converted(stored.clone());
+            class
+                .validate()
+                .unwrap_or_else(|it| panic!("{it}: {stored}"));
+            let stated = class.stated.unwrap();
+            assert_eq!(stored["timetable"]["period_s"], stated.period_s);
+            let most_s = travel_m / quiet_mesh_core::ROVER_SPEED_M_S + 0.1;
+            assert!(Timing::of(&class).invited_seconds() <= most_s, "{stored}");
+            sizes.push(class.choices().fence.unwrap().row_size);
+        }
+        assert!(sizes.contains(&RowSize::Full) && sizes.contains(&RowSize::Short));
     }
 
     /// The released fences, and long ones with 10,000 rovers, on slow radios too and in their shortest periods.

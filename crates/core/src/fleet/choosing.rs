@@ -1,9 +1,9 @@
 //! Chooses a class's timetable, and expands one that is stated.
 
-use super::lengths::sealed::MORE_OPEN_LEN;
-use crate::fence::timetable::{Load, Shape, Timetable};
+use crate::fence::timetable::{Load, ROUNDS, Shape, Timetable};
 use crate::{
-    Choices, Class, FenceChoices, PhaseKind, RadioRate, ScheduleKind, Stated, TAG_LEN, Timing,
+    Choices, Class, FenceChoices, PhaseKind, RadioRate, RowSize, ScheduleKind, Stated, TAG_LEN,
+    Timing,
 };
 
 const NS_IN_A_SECOND: u64 = 1_000_000_000;
@@ -11,12 +11,6 @@ const NS_IN_A_MS: u64 = 1_000_000;
 
 /// A fence is laid for how far a rover drives on the shortest invitation. More room may add 20 cm.
 pub(super) const MORE_INVITED_SECONDS: f64 = 0.1;
-
-/// The air that the default fence must keep to. See `journal/the-last-of-the-air.md`.
-const AIMED_AIR_SECONDS: f64 = 0.949;
-
-/// A fence of no more colours has paid in relays for a short run, so it gets no more contests than the least.
-const FEW_COLOURS: usize = 11;
 
 impl Class {
     /// Makes every choice that is not stated yet. A new fleet's period is the least multiple of
@@ -64,8 +58,17 @@ impl Class {
     /// [How long the shortest invitation lasts](Timing::invited_seconds), for a fence's `travel_m`. Shared blobs
     /// do not count, since a cell that has them hides no rover, however far that drives.
     pub fn invited_seconds(&self) -> Option<f64> {
-        let shortest = self.quickest(self.shape()?, FenceChoices::default());
-        Some(self.invited_in(&shortest))
+        Some(self.shortest_invitation(self.shape()?, FenceChoices::default()))
+    }
+
+    /// Fences in the field were laid for that of short rows, so no other may last much longer.
+    fn shortest_invitation(&self, shape: Shape, choices: FenceChoices) -> f64 {
+        let short = FenceChoices {
+            row_size: RowSize::Short,
+            fewer_rounds: 0,
+            ..choices
+        };
+        self.invited_in(&self.quickest(shape, short))
     }
 
     fn shape(&self) -> Option<Shape> {
@@ -107,13 +110,22 @@ impl Class {
             ..FenceChoices::default()
         };
         let mut timetable = self.quickest(shape, chosen);
+        // The other half of an invitation's slack is for what is added below.
+        let full_invited = self.shortest_invitation(shape, chosen) + MORE_INVITED_SECONDS / 2.0;
+        while self.invited_in(&timetable) > full_invited
+            && usize::from(chosen.fewer_rounds) < ROUNDS / 2
+        {
+            chosen.fewer_rounds += 1;
+            timetable = self.quickest(shape, chosen);
+        }
         let period_s = self.period_for(run_ns(&timetable, sync_ms));
         let period_ns = period_s * NS_IN_A_SECOND;
         let left_ms = |it: &Timetable| {
             period_ns.saturating_sub(it.air_ns() + window_ns) / saves(it) / NS_IN_A_MS
         };
         // Only a period that was stated can be too short. Its saves share what these leave.
-        let cuts: [fn(&mut FenceChoices); 3] = [
+        let cuts: [fn(&mut FenceChoices); 4] = [
+            |it| (it.row_size, it.fewer_rounds) = (RowSize::Short, 0),
             |it| it.lacks_salts = true,
             |it| it.fetch_displaces_rows = true,
             |it| it.shares_blobs = false,
@@ -132,7 +144,7 @@ impl Class {
         // Each of these must leave room for another epoch's run.
         let (save_ns, most_invited) = (
             save_ms * NS_IN_A_MS,
-            self.invited_in(&timetable) + MORE_INVITED_SECONDS,
+            self.shortest_invitation(shape, chosen) + MORE_INVITED_SECONDS,
         );
         let mut add = |extra: &dyn Fn(&mut FenceChoices), most_ns: u64| {
             let mut more = chosen;
@@ -159,18 +171,13 @@ impl Class {
         (chosen.beacon_slots, chosen.beacon_len) = timetable.fullest_beacon(spare_ns);
         chosen.body_lens = timetable.body_lens();
 
-        // More contests take what is left of that time. A run that meets the aim for air keeps to it.
-        let expand = |it| self.expand_fence(shape, it).expect("these were chosen");
-        let (mut contests, meets_aim) = (timetable.contests(), |it: &Timetable| {
-            Timing::with(self, Some(it), 1).air_seconds() <= AIMED_AIR_SECONDS
-        });
-        let (was_quick, most_ns) = (meets_aim(&expand(chosen)), most_ns.min(period_ns / 2));
+        // A camp that only one listener hears needs every contest that the period can spare.
+        let mut contests = timetable.contests();
         loop {
             let mut more = chosen;
             more.more_contests += 1;
-            let longer = expand(more);
-            let fits = run_ns(&longer, save_ms) <= most_ns && meets_aim(&longer) == was_quick;
-            if !fits || shape.colours <= FEW_COLOURS || longer.contests() == contests {
+            let longer = self.expand_fence(shape, more).expect("these were chosen");
+            if longer.contests() == contests || 2 * run_ns(&longer, save_ms) > period_ns {
                 break;
             }
             (chosen, contests) = (more, longer.contests());
@@ -184,7 +191,8 @@ impl Class {
     }
 
     fn load(&self, it: FenceChoices) -> Load {
-        let (load, lengths) = (Load::of(self), self.sealed_lengths());
+        let load = Load::with_rows(self, it.row_size);
+        let lengths = self.sealed_lengths(it.row_size);
         Load {
             shares_blobs: it.shares_blobs,
             crosses_twice: it.crosses_twice,
@@ -192,7 +200,9 @@ impl Class {
             fetch_displaces_rows: it.fetch_displaces_rows,
             has_time_for_urgent: it.has_time_for_urgent,
             more_contests: it.more_contests,
-            longest_row: load.longest_row + MORE_OPEN_LEN * usize::from(it.has_long_rows),
+            fewer_rounds: it.fewer_rounds,
+            longest_row: load.longest_row
+                + it.row_size.more_open_len() * usize::from(it.has_long_rows),
             proposal_len: load.proposal_len + lengths.displaced * usize::from(it.is_roomy)
                 - lengths.salts * usize::from(it.lacks_salts),
             ..load

@@ -64,7 +64,7 @@ impl Fleet {
     /// every alias is a rover.
     pub(crate) fn sealed(&self) -> Arc<Fleet> {
         self.shared(&[], || {
-            let bits = 8 * self.class.sealed_lengths().values as u32;
+            let bits = 8 * self.sealed_lengths().values as u32;
             let word = |at| Field::new("sealed", FieldKind::Reading, u32::BITS.min(bits - at));
             let mut roles = self.roles.clone();
             self.aliased()

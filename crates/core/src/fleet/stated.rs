@@ -4,6 +4,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::RowSize;
+
 /// The period, and the choices from which every station expands the same run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +28,7 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first six.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first eight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -37,6 +39,8 @@ pub struct FenceChoices {
     pub fetch_displaces_rows: bool,
     pub has_time_for_urgent: bool,
     pub more_contests: u8,
+    pub row_size: RowSize,
+    pub fewer_rounds: u8,
     /// Whether an entry has room for another start, or longer lags.
     pub has_long_rows: bool,
     /// Whether a proposal has no room set aside for the rows' salts. They then take what it has to spare.
@@ -50,7 +54,7 @@ pub struct FenceChoices {
 impl Choices {
     /// A release that changes these fields, or the run that they expand to, takes the next. The choices
     /// of any other are dropped unread, and made again for the same period.
-    pub const REVISION: u8 = 3;
+    pub const REVISION: u8 = 4;
 }
 
 impl Stated {

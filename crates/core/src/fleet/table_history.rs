@@ -30,6 +30,7 @@ pub struct TableHistory {
 /// What a sealed row and a sealed state have, in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RowLayout {
+    /// The bytes of its values, with no tail.
     pub len: usize,
     /// Each with its bits.
     pub fields: Vec<(String, u32)>,
@@ -42,7 +43,7 @@ impl RowLayout {
         class.widen_for_sealing(algorithm);
         let widths = sealed_widths(&fields, &needs);
         RowLayout {
-            len: class.sealed_lengths().values,
+            len: class.values_len(),
             fields: Vec::from_iter(fields.into_iter().map(|it| it.name).zip(widths)),
             states: needs.states,
         }

@@ -54,7 +54,7 @@ impl Node {
     }
 
     /// What it marks receipts with. A write may change that, and clients that wait on a fate must then be answered.
-    pub fn salt(&self) -> u16 {
+    pub fn salt(&self) -> u32 {
         self.account.saver.keeper.standing.salt()
     }
 

@@ -153,6 +153,7 @@ impl Proposal {
             if row.name.run == self.snapshot.run() {
                 let pairs = row.values.iter_mut().zip(entry.laid_values(fleet));
                 pairs.for_each(|(own, other)| *own ^= other);
+                row.makeup ^= entry.makeup;
                 row.name.salt.0 ^= entry.claim.map_or(0, |it| RowSalt::of(it.salt).0);
                 self.snapshot.rows.set(*id, row);
             } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {

@@ -2,9 +2,9 @@
 
 use super::count;
 use super::rows::Name;
-pub(crate) use super::rows::next_salt;
+pub(crate) use super::salt::{Salt, draw_salt, next_salt};
 use crate::Run;
-pub(crate) use crate::fleet::lengths::room::Salt;
+use crate::fleet::lengths::room::SALT_BITS;
 use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len};
 
 /// The width of each of a claim's counts of runs.
@@ -19,6 +19,9 @@ const FLAG_BITS: u32 = 4;
 
 /// The width of the age of each earlier start that a claim can name.
 const AGE_BITS: [u32; 3] = [RUNS_BITS, 4, 4];
+
+/// The numbers that hold any claim at fixed widths.
+pub(crate) const CLAIM_WORDS: usize = 5;
 
 /// Part of every entry from a start, or from a change of salt, until the rover has committed a run that grants it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -146,7 +149,7 @@ impl Claim {
             let count = it.earlier.iter().flatten().count();
             let earlier = it.earlier.into_iter().zip(AGE_BITS).take(count + 1);
             let earlier = earlier.flat_map(|(it, bits)| {
-                let salt = it.map(|it| (it.salt.into(), Salt::BITS));
+                let salt = it.map(|it| (it.salt.into(), SALT_BITS));
                 [(it.map_or(0, |it| it.age.into()), bits)]
                     .into_iter()
                     .chain(salt)
@@ -174,7 +177,7 @@ impl Claim {
                 if age == 0 {
                     break;
                 }
-                let salt = take(Salt::BITS)? as Salt;
+                let salt = take(SALT_BITS)? as Salt;
                 *start = Some(EarlierClaims { salt, age });
             }
             basis = Some(Basis {
@@ -199,43 +202,48 @@ impl Claim {
 
     pub fn bits(&self) -> u32 {
         let lens = self.numbers().map(|(it, width)| match width {
-            Salt::BITS => width,
+            SALT_BITS => width,
             _ => number_len(it, width),
         });
-        Salt::BITS + lens.sum::<u32>()
+        SALT_BITS + lens.sum::<u32>()
     }
 
     pub fn write(&self, bits: &mut BitWriter<'_>) {
-        bits.put(self.salt.into(), Salt::BITS);
+        bits.put(self.salt.into(), SALT_BITS);
         self.numbers().for_each(|(it, width)| match width {
-            Salt::BITS => bits.put(it, width),
+            SALT_BITS => bits.put(it, width),
             _ => bits.put_number(it, width),
         });
     }
 
     pub fn read(bits: &mut BitReader<'_>) -> Result<Self, Malformed> {
-        let salt = bits.take(Salt::BITS)? as Salt;
+        let salt = bits.take(SALT_BITS)? as Salt;
         Claim::of_numbers(salt, |width| match width {
-            Salt::BITS => bits.take(width),
+            SALT_BITS => bits.take(width),
             _ => bits.take_number(width),
         })
     }
 
-    /// The claim at fixed widths, for a table of numbers. It is not 0, and has under 96 bits.
-    pub fn to_word(self) -> u128 {
-        let start = (1 | u128::from(self.salt) << 1, 1 + Salt::BITS);
-        let add = |(word, at), (number, bits)| (word | u128::from(number) << at, at + bits);
-        self.numbers().fold(start, add).0
+    /// The claim at fixed widths, for a table of numbers. The first is not 0.
+    pub fn to_words(self) -> [u32; CLAIM_WORDS] {
+        let (mut rest, mut at) = (0u128, 0);
+        for (number, bits) in self.numbers() {
+            (rest, at) = (rest | u128::from(number) << at, at + bits);
+        }
+        core::array::from_fn(|word| match word {
+            0 => 1 | self.salt << 1,
+            _ => (rest >> (32 * (word - 1))) as u32,
+        })
     }
 
-    pub fn from_word(word: u128) -> Option<Self> {
-        let mut rest = word >> (1 + Salt::BITS);
+    pub fn from_words([first, rest @ ..]: [u32; CLAIM_WORDS]) -> Option<Self> {
+        let mut rest = (rest.iter()).rfold(0, |all, &word| all << 32 | u128::from(word));
         let take = |bits: u32| {
             let number = rest & ((1 << bits) - 1);
             rest >>= bits;
             Ok::<_, core::convert::Infallible>(number as u64)
         };
-        let Ok(claim) = (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))?;
+        let Ok(claim) = (first != 0).then(|| Claim::of_numbers(first >> 1, take))?;
         Some(claim)
     }
 }

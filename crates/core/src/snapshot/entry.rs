@@ -1,9 +1,10 @@
 //! What a rover brings to a run.
 
 use super::claim::{Basis, Claim, EarlierClaims};
+use super::rows::{makeup_at, makeup_of};
 use super::{Version, count};
 use crate::algorithms::{BID_FIELD, Values};
-use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
+use crate::fleet::lengths::room::{COMMIT_LAG_BITS, MAKEUP_BITS, entry_room, tallies};
 use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
 
@@ -47,6 +48,8 @@ pub(crate) struct Entry {
     /// With no fence, whether it could vote for a command that is due. It says so only if it has committed its snapshot.
     pub holds_command: bool,
     pub values: Values,
+    /// What its row is to [say](super::rows::Row::makeup). It is as secret as the values, and goes with them.
+    pub makeup: u32,
 }
 
 impl Entry {
@@ -134,6 +137,7 @@ impl Entry {
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
             holds_command: commit_lag == HOLDER,
             values,
+            makeup: 0,
         })
     }
 
@@ -146,9 +150,16 @@ impl Entry {
         }
         if let Some(claim) = &mut self.claim {
             // They cannot count, and wide ones would crowd the basis out.
-            (self.values, claim.gives_way) = (Values::default(), false);
+            (self.values, self.makeup, claim.gives_way) = (Values::default(), 0, false);
             claim.basis = (fleet.fence().is_none() && runs > 0).then(|| Basis {
-                earlier: [Some(EarlierClaims { salt: runs, age: 1 }), None, None],
+                earlier: [
+                    Some(EarlierClaims {
+                        salt: runs.into(),
+                        age: 1,
+                    }),
+                    None,
+                    None,
+                ],
                 ..Basis::default()
             });
         }
@@ -159,7 +170,7 @@ impl Entry {
         let in_claim = self
             .claim
             .and_then(|it| it.basis?.earlier[0])
-            .map_or(0, |it| it.salt);
+            .map_or(0, |it| it.salt as u16);
         match self.caveat? {
             Caveat::Behind(runs) => Some(runs.max(in_claim)),
             _ => None,
@@ -185,6 +196,8 @@ impl Entry {
         let values = fields.iter().zip(self.values);
         (values.filter(|_| has_values(self.claim)))
             .for_each(|(field, value)| bits.put_number(value.into(), field.bits));
+        (tallies(fields).filter(|_| has_values(self.claim)))
+            .for_each(|place| bits.put(makeup_of(self.makeup, place).into(), MAKEUP_BITS));
     }
 
     pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Result<Self, Malformed> {
@@ -198,7 +211,12 @@ impl Entry {
         for (value, field) in values.iter_mut().zip(fields).filter(|_| has_values(claim)) {
             *value = bits.take_number(field.bits)? as u32;
         }
-        Entry::of_lags(run, [snapshot_lag, commit_lag], claim, values).ok_or(Malformed::OutOfRange)
+        let mut entry = Entry::of_lags(run, [snapshot_lag, commit_lag], claim, values)
+            .ok_or(Malformed::OutOfRange)?;
+        for place in tallies(fields).filter(|_| has_values(claim)) {
+            entry.makeup |= makeup_at(bits.take(MAKEUP_BITS)? as u32, place);
+        }
+        Ok(entry)
     }
 
     /// Leaves out what does not fit beside its claim, in a frame with this `room`: the memos, then earlier
@@ -214,7 +232,7 @@ impl Entry {
         clear(&mut self.values, fields, FieldKind::Memo);
         self.shorten_claim(fits);
         if !has_values(self.claim) {
-            self.values = Values::default();
+            (self.values, self.makeup) = Default::default();
         }
         false
     }
@@ -232,7 +250,7 @@ impl Entry {
         self.shorten_lags(fields, run, room);
         if self.full_bits(fields, run) > room {
             (self.caveat, self.committed) = (self.caveat.or(Some(Caveat::Cramped)), None);
-            self.values = Values::default();
+            (self.values, self.makeup) = Default::default();
             self.claim = self.claim.map(|it| Claim {
                 salt: it.salt,
                 ..Claim::default()
@@ -246,7 +264,8 @@ impl Entry {
         let values = self.values.into_iter().zip(fields.iter().map(|it| it.bits));
         let numbers = lags.chain(values.filter(|_| has_values(self.claim)));
         let bits: u32 = numbers.map(|(it, bits)| number_len(it.into(), bits)).sum();
-        (1 + bits + self.claim.map_or(0, |it| it.bits())) as usize
+        let tallies = tallies(fields).filter(|_| has_values(self.claim)).count();
+        (1 + bits + self.claim.map_or(0, |it| it.bits())) as usize + MAKEUP_BITS as usize * tallies
     }
 }
 
@@ -307,6 +326,7 @@ fn an_entry_names_its_commit_however_far_that_is_behind_its_snapshot() {
             caveat: None,
             holds_command: committed == Some(run - 1),
             values: Values::default(),
+            makeup: 0,
         };
         let mut bytes = [0; 8];
         entry.write(&[], run, &mut BitWriter::new(&mut bytes));

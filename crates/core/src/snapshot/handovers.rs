@@ -71,7 +71,7 @@ pub(super) fn note(
 /// Keeps the newest handovers that a proposal of `fleet` has room for, and those of unwritten rows last.
 /// One that is missing costs an `unknown`.
 pub(super) fn trim(handovers: &mut Vec<Handover>, fleet: &Fleet) {
-    let (mut bytes, mut places) = (fleet.class().sealed_lengths().handovers, MOST_HANDOVERS);
+    let (mut bytes, mut places) = (fleet.sealed_lengths().handovers, MOST_HANDOVERS);
     handovers.reverse();
     for (is_written, most) in [(true, MOST_HANDOVERS), (false, MOST_UNWRITTEN)] {
         places = places.min(most);

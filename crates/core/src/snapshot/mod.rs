@@ -20,6 +20,7 @@ mod quorum;
 mod replica;
 mod row_cipher;
 pub(crate) mod rows;
+mod salt;
 mod sealed;
 mod settle;
 #[cfg(test)]

@@ -226,7 +226,7 @@ impl Snapshot {
             match (name, entry.claim) {
                 (Some(name), _) => {
                     (row.name, row.values, row.claimed) = (name, entry.laid_values(fleet), None);
-                    row.claim_salt = 0;
+                    (row.makeup, row.claim_salt) = (entry.makeup, 0);
                     row.is_early = entry.claim.map_or(row.is_early, |it| it.is_early);
                 }
                 (None, Some(claim)) => {

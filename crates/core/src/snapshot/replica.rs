@@ -5,7 +5,6 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::claim::Salt;
 use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::Standing;
 use super::orders::wait_of;
@@ -16,9 +15,6 @@ use crate::algorithms::CENSUS;
 use crate::chain::{Entrant, Header};
 use crate::wire::mix::mix;
 use crate::{Fleet, KEPT_RUNS, Run, StationId};
-
-/// Anything else is cut before the salts of a fleet's first proposal get shorter than this.
-const LEAST_SALT_BITS: u32 = 7;
 
 /// A proposal with entries leaves this much of its room, so that one with none fits on it, whatever its header.
 pub(super) const HEAD_GROWTH: usize = 32;
@@ -57,7 +53,6 @@ struct Cut {
     salts: usize,
     /// How often the snapshot's lists are halved.
     halvings: usize,
-    least_salt_bits: u32,
 }
 
 impl Hash for Replica {
@@ -148,7 +143,7 @@ impl Replica {
             it.entry.snapshot <= self.version() || it.entry.committed <= base.run()
         });
         entries.retain(|_| !header.is_void());
-        let lengths = self.fleet.class().sealed_lengths();
+        let lengths = self.fleet.sealed_lengths();
         let mut enclosures = self.base.enclosures.clone();
         enclosures.epoch = self.fleet.epoch();
         inputs
@@ -168,32 +163,18 @@ impl Replica {
             has_orders: urgent == inputs.urgent.len(),
             urgent,
             halvings: 0,
-            least_salt_bits: LEAST_SALT_BITS,
         };
         let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH);
         loop {
             let draft = self.lay(head, &cut, inputs);
             let room = len.saturating_sub(HEAD_GROWTH * usize::from(!cut.entries.is_empty()));
-            let with_salts_of = |bits| {
-                let mut draft = draft.clone();
-                draft.snapshot.rows.shorten_first_salts(&base.rows, bits);
-                let bytes = draft.to_bytes(&self.sealed);
-                // Salts must not take the room of the orders for good.
-                let enclosed = super::len_of(&(&draft.enclosures, &draft.enclosures.bundles));
-                let is_crowded =
-                    bytes.len() > table_room + enclosed + draft.enclosures.bundles.len();
-                let is_crowded = is_crowded && cut.salts > 0;
-                (bytes.len() <= room && !is_crowded, is_crowded, bytes)
-            };
-            let (mut fits, mut is_crowded, mut bytes) = with_salts_of(Salt::BITS);
-            if !fits && (cut.entries.iter()).any(|it| base.rows.run(it.0).is_none()) {
-                (fits, is_crowded, bytes) = with_salts_of(cut.least_salt_bits);
-                let longer = (cut.least_salt_bits + 1..Salt::BITS).filter(|_| fits).rev();
-                bytes = (longer.map(with_salts_of).find(|it| it.0)).map_or(bytes, |it| it.2);
-            }
-            if is_crowded {
+            let mut bytes = draft.to_bytes(&self.sealed);
+            // Salts must not take the room of the orders for good.
+            let enclosed = super::len_of(&(&draft.enclosures, &draft.enclosures.bundles));
+            let is_crowded = bytes.len() > table_room + enclosed + draft.enclosures.bundles.len();
+            if is_crowded && cut.salts > 0 {
                 cut.salts = cut.salts * 3 / 4;
-            } else if fits || !self.cut_more(&mut cut, draft.clone()) {
+            } else if bytes.len() <= room || !self.cut_more(&mut cut, draft.clone()) {
                 let more = self.urgent(&draft.snapshot, inputs).skip(cut.urgent);
                 Enclosed::append(&mut bytes, room, more);
                 Enclosed::append(&mut bytes, room, kept(&cut.enclosures, &draft));
@@ -226,7 +207,6 @@ impl Replica {
             cut.salts /= 2;
         } else if draft.snapshot.halve_lists() {
             cut.halvings += 1;
-        } else if core::mem::take(&mut cut.least_salt_bits) > 0 {
         } else if cut.urgent > 0 {
             cut.urgent /= 2;
         } else if !cut.entries.is_empty() {
@@ -299,7 +279,7 @@ impl Replica {
                     bytes,
                 }));
         }
-        let usual_state = self.fleet.class().sealed_lengths().state;
+        let usual_state = self.fleet.sealed_lengths().state;
         let is_long = (enclosures.state.as_ref()).is_some_and(|it| it.1.len() > usual_state);
         if snapshot.last_counted() == Some(header.run) {
             enclosures.steps.push(Step {

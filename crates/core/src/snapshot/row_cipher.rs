@@ -11,18 +11,26 @@ use super::dispatches::Dispatch;
 use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::{Standing, bid_field, clear};
 use super::orders::{self, Brought, Note};
-use super::rows::{Rows, rovers};
+use super::rows::{Rows, makeup_at, makeup_of, rovers};
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, words};
 use super::settle::{Arrears, Owed, Receipts};
 use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
 use crate::algorithms::{Values, term_field};
 use crate::crypto::rows::RowKey;
-use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
+use crate::fleet::lengths::room::{MAKEUP_BITS, tallies};
+use crate::fleet::lengths::sealed::{
+    BITS_A_MAKEUP, BUNDLE_STEP, CHECK_LEN, RECEIPTS_STEP, STATE_HEAD_LEN,
+};
 use crate::fleet::table_history::RowLayout;
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::{FieldKind, Fleet, Keys, Run, StationId};
+use crate::{FieldKind, Fleet, Keys, RowSize, Run, StationId};
 
 const FIELDS_FIT: &str = "a fleet's class has room for its fields";
+
+/// Ends a full row as it is enciphered. One altered row in 65,536 opens with it.
+const CHECK: [u8; CHECK_LEN] = [u8::MAX; CHECK_LEN];
+
+const MAKEUPS_A_BYTE: usize = (u8::BITS / MAKEUP_BITS) as usize;
 
 /// It is the same at every rover of an epoch.
 #[derive(Clone)]
@@ -38,6 +46,9 @@ pub(crate) struct RowCipher {
 struct Sealing {
     key: RowKey,
     layout: RowLayout,
+    size: RowSize,
+    /// A bit for each of those that is a tally.
+    tallies: u16,
     /// The place of each of the layout's fields among the fleet's present ones.
     places: Vec<Option<usize>>,
 }
@@ -90,9 +101,16 @@ impl RowCipher {
             // A plain bid has bits of the orders' hash.
             (orders::with_lot(entry.values[field], bytes[0]), bytes)
         });
-        let values = (self.own).seal_values(tweak(self.alias(id), Some(run), false), entry.values);
+        let values = (self.own).seal_values(
+            tweak(self.alias(id), Some(run), false),
+            (entry.values, entry.makeup),
+        );
         let row = SealedEntry {
-            entry: Entry { values, ..*entry },
+            entry: Entry {
+                values,
+                makeup: 0,
+                ..*entry
+            },
             bid: bundle.as_ref().map_or(0, |it| it.0),
             joined: self.fleet.joined(id),
         };
@@ -174,7 +192,8 @@ impl RowCipher {
             let mut sealed = renamed(snapshot, &self.sealed, |id| self.alias(id));
             for id in snapshot.ids().filter(|&id| has_values(snapshot, id)) {
                 let (alias, mut row) = (self.alias(id), snapshot.row(id));
-                row.values = (self.own).seal_values(tweak(alias, snapshot.run(), true), row.values);
+                let plain = (row.values, core::mem::take(&mut row.makeup));
+                row.values = (self.own).seal_values(tweak(alias, snapshot.run(), true), plain);
                 sealed.rows.set(alias, row);
             }
             sealed.rows.mark_salts(sealed.ids());
@@ -209,7 +228,7 @@ impl RowCipher {
     /// It leaves out the receipts that could never fit a proposal.
     fn sealed_state(&self, snapshot: &Snapshot) -> Vec<u8> {
         let (class, mut snapshot) = (self.fleet.class(), snapshot.clone());
-        let (lengths, run) = (class.sealed_lengths(), snapshot.last_counted());
+        let (lengths, run) = (self.fleet.sealed_lengths(), snapshot.last_counted());
         let receipts_len = |it: &Snapshot| {
             let receipts = it
                 .dispatches
@@ -230,12 +249,13 @@ impl RowCipher {
         self.own.seal(Kind::State, &state, padded)
     }
 
-    /// It needs nothing that the rover has held before.
+    /// It needs nothing that the rover has held before. None if a row of its season fails its check, until that
+    /// row's rover has written it again.
     pub fn open_proposal(&self, bytes: &[u8]) -> Option<Proposal> {
         self.shared(bytes, || {
             let read = SealedProposal::from_bytes(&self.fleet, bytes)?;
             let (enclosed, run) = (&read.enclosures, read.snapshot.run()?);
-            let (mut snapshot, mut arrears) = (self.open_rows(&read), Arrears::default());
+            let (mut snapshot, mut arrears) = (self.open_rows(&read)?, Arrears::default());
             if let Some((epoch, bytes)) = &enclosed.state {
                 let (sealing, states) = (self.sealing(*epoch), &mut snapshot.states);
                 // A state that a relay has garbled would otherwise stop every run.
@@ -278,7 +298,7 @@ impl RowCipher {
     }
 
     /// The rows that a step has written still have their memos.
-    fn open_rows(&self, read: &SealedProposal) -> Snapshot {
+    fn open_rows(&self, read: &SealedProposal) -> Option<Snapshot> {
         let (sealed, enclosed) = (&read.snapshot, &read.enclosures);
         let mut snapshot = renamed(sealed, &self.fleet, |alias| self.id_of(alias));
         let handed = |alias| (enclosed.handed).filter(|it| sealed.rows.run(alias) <= Some(it.run));
@@ -290,7 +310,13 @@ impl RowCipher {
             for alias in aliases().filter(|&it| epoch(it) == sealed_in) {
                 let (mut row, handed) = (sealed.row(alias), handed(alias).map(|it| it.run));
                 let tweak = tweak(alias, handed.or(row.name.run), handed.is_some());
-                row.values = sealing.open_values(tweak, row.values);
+                // Only an earlier run can have sealed a row with no check.
+                if row.name.run == sealed.run() && sealing.lacks_due_check(row.values) {
+                    return None;
+                }
+                let is_closed = row.name.run < sealed.season_from();
+                let values = sealing.open_values(tweak, row.values);
+                (row.values, row.makeup) = values.or(is_closed.then(Plain::default))?;
                 row.claim_salt = snapshot.row(self.id_of(alias)).claim_salt;
                 if !(enclosed.steps.iter()).any(|it| Some(it.page.run) == row.name.run) {
                     clear(&mut row.values, self.fleet.fields(), FieldKind::Memo);
@@ -298,7 +324,7 @@ impl RowCipher {
                 snapshot.rows.set(self.id_of(alias), row);
             }
         }
-        snapshot
+        Some(snapshot)
     }
 
     /// Completes the terms of its members. If it is from before `now`, it takes their memos out of the `snapshot`.
@@ -325,10 +351,14 @@ impl RowCipher {
             let mut row = snapshot.ids().contains(&id).then(|| snapshot.row(id))?;
             let displaced = step.displaced.iter().find(|it| it.0 == alias);
             standings.extend(has_orders.then_some((id, standing)));
-            let mut values = match displaced {
-                Some(it) => sealing.open_values(tweak(alias, Some(run), false), words(&it.1)),
-                None if row.name.run == Some(run) => row.values,
-                None => continue,
+            let values = match displaced {
+                Some(it) => sealing
+                    .open_values(tweak(alias, Some(run), false), words(&it.1))
+                    .map(|it| it.0),
+                None => (row.name.run == Some(run)).then_some(row.values),
+            };
+            let Some(mut values) = values else {
+                continue;
             };
             if let Some(term) = term.filter(|&it| values[it] != 0) {
                 values[term] = standing.commits;
@@ -402,29 +432,79 @@ impl Sealing {
         Sealing {
             key,
             layout,
+            size: fleet.row_size(),
+            tallies: tallies(fleet.fields()).map(|it| 1 << it).sum(),
             places,
         }
     }
 
-    fn seal_values(&self, tweak: Tweak, values: Values) -> Values {
+    fn seal_values(&self, tweak: Tweak, (values, makeup): Plain) -> Values {
         let mut block = vec![0; self.layout.len];
         let mut bits = BitWriter::new(&mut block);
         for (value, &(_, width)) in values.into_iter().zip(&self.layout.fields) {
             bits.put(u64::from(value).min((1 << width) - 1), width);
         }
         bits.finish().expect(FIELDS_FIT);
-        words(&self.key.encipher(&tweak, &block))
+        let len = self.layout.len;
+        block.resize(self.size.sealed_len(len), 0);
+        if let Some((packed, check)) = block[len..].split_last_chunk_mut() {
+            for (at, place) in self.tallies() {
+                packed[at / MAKEUPS_A_BYTE] |=
+                    makeup_at(makeup_of(makeup, place), at % MAKEUPS_A_BYTE) as u8;
+            }
+            *check = CHECK;
+        }
+        words(&walk(block, len, |it| self.key.encipher(&tweak, it)))
     }
 
-    fn open_values(&self, tweak: Tweak, words: Values) -> Values {
-        let words = words.map(u32::to_le_bytes);
-        let block = (self.key).decipher(&tweak, &words.as_flattened()[..self.layout.len]);
+    /// Each tally's place in the makeup of a row's tail, and among the fleet's fields. Narrow tallies may share
+    /// the first, and each then has the bits of both.
+    fn tallies(&self) -> impl Iterator<Item = (usize, usize)> {
+        let mut end = 0;
+        let fields = self.layout.fields.iter().zip(&self.places);
+        fields.filter_map(move |(&(_, width), place)| {
+            end += width;
+            let place = place.filter(|it| self.tallies >> it & 1 == 1)?;
+            Some((((end - width) / BITS_A_MAKEUP) as usize, place))
+        })
+    }
+
+    /// The sealed block in a row's `words`. One with a tail never has only zeros in its place.
+    fn block_in(&self, words: Values) -> Vec<u8> {
+        let (len, mut block) = (self.layout.len, words.map(u32::to_le_bytes).concat());
+        block.truncate(RowSize::Full.sealed_len(len));
+        if block[len..].iter().all(|&it| it == 0) {
+            block.truncate(len);
+        }
+        block
+    }
+
+    fn lacks_due_check(&self, words: Values) -> bool {
+        self.block_in(words).len() < self.size.sealed_len(self.layout.len)
+    }
+
+    /// None if they fail their check.
+    fn open_values(&self, tweak: Tweak, words: Values) -> Option<Plain> {
+        let len = self.layout.len;
+        let block = walk(self.block_in(words), len, |it| {
+            self.key.decipher(&tweak, it)
+        });
+        let mut makeup = 0;
+        if let Some((packed, &check)) = block[len..].split_last_chunk() {
+            (check == CHECK).then_some(())?;
+            for (at, place) in self.tallies() {
+                makeup |= makeup_at(
+                    makeup_of(packed[at / MAKEUPS_A_BYTE].into(), at % MAKEUPS_A_BYTE),
+                    place,
+                );
+            }
+        }
         let (mut bits, mut values) = (BitReader::new(&block), Values::default());
         for (&(_, width), place) in self.layout.fields.iter().zip(&self.places) {
             let value = bits.take(width).expect(FIELDS_FIT) as u32;
             place.inspect(|&it| values[it] = value);
         }
-        values
+        Some((values, makeup))
     }
 
     fn seal(&self, kind: Kind, value: &impl Serialize, padded: usize) -> Vec<u8> {
@@ -437,6 +517,20 @@ impl Sealing {
         postcard::from_bytes(&self.key.open(kind as u64, bytes)?).ok()
     }
 }
+
+/// Applies a permutation of blocks until what follows the first `len` bytes, if anything does, is not all zeros.
+/// That is a permutation of such blocks, known as cycle walking, and nearly always takes one step.
+fn walk(mut block: Vec<u8>, len: usize, step: impl Fn(&[u8]) -> Vec<u8>) -> Vec<u8> {
+    loop {
+        block = step(&block);
+        if block.len() == len || block[len..].iter().any(|&it| it != 0) {
+            return block;
+        }
+    }
+}
+
+/// A row's values, and its [makeup](super::rows::Row::makeup).
+type Plain = (Values, u32);
 
 type Tweak = [u8; 7];
 
@@ -478,8 +572,8 @@ fn renamed(snapshot: &Snapshot, fleet: &Fleet, name: impl Fn(StationId) -> Stati
     copy.rows = Rows::new(fleet, &strays);
     for id in rovers(fleet).chain(strays) {
         let mut row = snapshot.row(id);
-        (row.values, row.claim_salt) =
-            (Values::default(), row.claimed.map_or(0, |_| row.claim_salt));
+        (row.values, row.makeup) = Plain::default();
+        row.claim_salt = row.claimed.map_or(0, |_| row.claim_salt);
         copy.rows.set(name(id), row);
     }
     copy

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::count;
 use super::grid::Grid;
+pub use super::salt::RowSalt;
+use super::salt::{Salt, next_salt};
 use crate::algorithms::{Values, places, rearranged};
-use crate::fleet::lengths::room::Salt;
+use crate::fleet::lengths::room::{MAKEUP_BITS, SALT_BITS};
 use crate::{Field, Fleet, Role, Run, StationId};
 
 /// The first numbers of a row: its term, and the [`count`]s of its run and of its claim's.
@@ -18,8 +20,11 @@ pub(super) const RUN_COLUMNS: usize = 3;
 /// The salt and the epoch follow those.
 const NAME_COLUMNS: usize = RUN_COLUMNS + 2;
 
-/// Then come the claim's salt and whether the row is early, and then the values.
+/// Then come the claim's salt and the row's flags, and then the values.
 const FIRST_VALUE: usize = NAME_COLUMNS + 2;
+
+/// The flags have no room for this bit of a row's makeup, and the claim's salt has it to spare.
+const TOP_BIT: u32 = 1 << SALT_BITS;
 
 /// In a relay's snapshot, this marks a row whose writer may know it by its salt alone.
 pub(super) const NEEDS_SALT: Salt = 1;
@@ -37,35 +42,13 @@ pub struct Name {
     pub salt: RowSalt,
 }
 
-/// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
-/// It still holds all that it held under `salt`. The top bits differ, since a row may have only those.
-pub(crate) fn next_salt(salt: Salt) -> Salt {
-    salt.wrapping_add(0x9e37)
-}
-
-/// A 1 and then the top bits of a claim's salt, which are all 16 unless a first proposal lacked the room.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RowSalt(pub u32);
-
-impl RowSalt {
-    pub(crate) fn of(salt: Salt) -> Self {
-        RowSalt(1 << Salt::BITS | u32::from(salt))
-    }
-
-    pub(crate) fn is_none(self) -> bool {
-        self.0 == 0
-    }
-
-    pub(crate) fn is_of(self, salt: Salt) -> bool {
-        (0..=Salt::BITS).any(|cut| RowSalt::of(salt).0 >> cut == self.0)
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Row {
     /// The last entry that counted, and its values. Only rovers compute with those.
     pub name: Name,
     pub values: Values,
+    /// [`MAKEUP_BITS`] for each field, which say of a tally what kinds of input it has had in its season.
+    pub makeup: u32,
     /// The run of the latest claim since then, which was granted and did not count.
     pub claimed: Option<Run>,
     /// That claim's salt. With none it is 0, or [`NEEDS_SALT`].
@@ -127,20 +110,12 @@ impl Rows {
         {
             let mut row = self.get(id);
             row.values = rearranged(&row.values, &places);
+            row.makeup = (places.iter().enumerate())
+                .filter_map(|(new, old)| Some(makeup_at(makeup_of(row.makeup, (*old)?), new)))
+                .sum();
             rows.set(id, row);
         }
         rows
-    }
-
-    /// Keeps so many `bits` of the salt in each row that `base` has unwritten.
-    pub fn shorten_first_salts(&mut self, base: &Rows, bits: u32) {
-        for id in self.ids().filter(|&id| base.get(id).name.run.is_none()) {
-            let mut row = self.get(id);
-            if !row.name.salt.is_none() {
-                row.name.salt.0 >>= Salt::BITS - bits;
-                self.set(id, row);
-            }
-        }
     }
 
     /// Gives these rows the mark [`NEEDS_SALT`], unless they are claimed.
@@ -198,8 +173,9 @@ impl Rows {
             },
             values,
             claimed: claimed.checked_sub(1),
-            claim_salt: number(5) as Salt,
-            is_early: number(6) != 0,
+            claim_salt: number(5) & !TOP_BIT,
+            is_early: number(6) & 1 == 1,
+            makeup: number(6) >> 1 | number(5) & TOP_BIT,
         }
     }
 
@@ -207,21 +183,31 @@ impl Rows {
         let name = row.name;
         let [term, run, claimed] =
             [name.term, count(name.run), count(row.claimed)].map(|it| it as u32);
-        let (claim_salt, is_early) = (row.claim_salt.into(), row.is_early.into());
+        let flags = row.makeup << 1 | u32::from(row.is_early);
         let numbers = [
             term,
             run,
             claimed,
             name.salt.0,
             name.epoch,
-            claim_salt,
-            is_early,
+            row.claim_salt | row.makeup & TOP_BIT,
+            flags,
         ];
         let grid = Arc::make_mut(&mut self.0);
         for (column, &number) in (0..grid.columns()).zip(numbers.iter().chain(&row.values)) {
             grid.set(id.into(), column, number);
         }
     }
+}
+
+/// The part of a [makeup](Row::makeup) that is for the field at this `place`.
+pub(crate) fn makeup_of(makeup: u32, place: usize) -> u32 {
+    makeup >> (MAKEUP_BITS * place as u32) & ((1 << MAKEUP_BITS) - 1)
+}
+
+/// The makeup that has only this `part`.
+pub(crate) fn makeup_at(part: u32, place: usize) -> u32 {
+    part << (MAKEUP_BITS * place as u32)
 }
 
 /// The stations that have rows: the rovers, retired ones too.

@@ -13,7 +13,6 @@ use super::grid::Grid;
 use super::rows::{RUN_COLUMNS, Rows, rovers};
 use super::{Caveat, Entry, Page, Proposal, Snapshot};
 use crate::algorithms::{BID_BITS, Values};
-use crate::fleet::lengths::sealed::OPEN_BITS;
 use crate::fleet::table_history::ranges;
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::wire::column;
@@ -140,11 +139,12 @@ impl Standing {
 impl SealedEntry {
     /// Leaves out what a row of the `fleet` has no room for: earlier starts, and then the values.
     pub fn to_bytes(mut self, fleet: &Fleet, sealed: &Fleet, run: Run) -> Vec<u8> {
-        let least = fleet.class().sealed_lengths().longest_row;
+        let lengths = fleet.sealed_lengths();
+        let least = lengths.longest_row;
         let longest = fleet.timetable().map_or(least, |it| it.load().longest_row);
         let age = u64::from(fleet.epoch() - self.joined);
         let age_bits = number_len(age, u32::BITS) * u32::from(tells_joining(fleet, &self.entry));
-        let room = OPEN_BITS + 8 * (longest - least) - age_bits as usize;
+        let room = 8 * (lengths.open + longest - least) - age_bits as usize;
         self.entry
             .shorten_claim(|it| it.full_bits(&[], run) <= room);
         if matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {

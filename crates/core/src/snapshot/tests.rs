@@ -57,6 +57,7 @@ fn entry(snapshot: &Snapshot, tally: u32, priority: u32) -> Entry {
         snapshot: snapshot.run().map(current),
         caveat: None,
         holds_command: false,
+        makeup: 0,
         values,
     }
 }
@@ -66,7 +67,7 @@ fn claim(salt: u64) -> Claim {
     Claim {
         is_early: false,
         gives_way: false,
-        salt: salt as u16,
+        salt: salt as u32,
         is_newcomer: false,
         basis: Some(Basis {
             owned: 1,
@@ -172,7 +173,7 @@ fn any_entry_reads_back_within_its_bound() {
         let number = |index, bits: u32| (mix(seed, index) >> (64 - bits) >> (seed % 33)) as u32;
         let runs = |index| number(index, 6) as u8;
         let earlier = (runs(20) > 0).then(|| EarlierClaims {
-            salt: number(21, 16) as u16,
+            salt: number(21, 31),
             age: runs(20),
         });
         let older = earlier.filter(|it| it.age < 16 && seed % 2 == 0);
@@ -185,11 +186,14 @@ fn any_entry_reads_back_within_its_bound() {
         let claim = (seed % 5 < 2).then_some(Claim {
             is_early: seed % 11 == 0,
             gives_way: seed % 6 == 0,
-            salt: number(0, 16) as u16,
+            salt: number(0, 31),
             is_newcomer: seed % 11 == 0,
             basis,
         });
-        assert_eq!(Claim::from_word(claim.map_or(0, Claim::to_word)), claim);
+        assert_eq!(
+            Claim::from_words(claim.map(Claim::to_words).unwrap_or_default()),
+            claim
+        );
         let mut values = Values::default();
         for ((index, value), field) in (3..).zip(&mut values).zip(fields) {
             *value = number(index, field.bits);
@@ -199,6 +203,7 @@ fn any_entry_reads_back_within_its_bound() {
             number(2, 8) * (seed % 2) as u32,
         ];
         let mut entry = Entry::of_lags(run, lags, claim, values).unwrap();
+        entry.makeup = (seed % 4) as u32;
         entry.make_room_for_claim(fields, run, entry_room(fields));
         // A first claim, or one after a single restart, always has room for its values.
         let is_usual = lags == [0; 2] && basis.is_some_and(|it| it.earlier[0].is_none());
@@ -214,6 +219,7 @@ fn any_entry_reads_back_within_its_bound() {
             committed: None,
             caveat: entry.caveat.or(Some(Caveat::Cramped)),
             values: Values::default(),
+            makeup: 0,
             ..entry
         };
         // One that fits without its memo must still do so.
@@ -371,5 +377,5 @@ fn in_gossip_the_census_s_widest_entry_keeps_its_term_beside_the_longest_claim()
     let entry = Entry::of_lags(run, [100, 100], Some(claim), values).unwrap();
     let least = crate::Timing::of(&crate::Class::new(2, 1, 1, 1)).frame_len;
     let is_whole = |room| { entry }.make_room_for_claim(&fields, run, room);
-    assert!(is_whole(claimant_room(least)) && !is_whole(entry_room(&fields)));
+    assert!(is_whole(claimant_room(least, fields.len())) && !is_whole(entry_room(&fields)));
 }

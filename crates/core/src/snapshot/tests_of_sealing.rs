@@ -2,7 +2,7 @@ use alloc::sync::Arc;
 
 use rand::prelude::*;
 
-use super::claim::{Basis, Claim};
+use super::claim::{Basis, Claim, draw_salt};
 use super::dispatches::{Dispatch, Stage};
 use super::entry::bid_field;
 use super::orders::{Item, Letter};
@@ -122,7 +122,7 @@ impl Table {
             values[field] = bundle.bid(&self.fleet, run);
         }
         let claim = (run % 120 == 0 || committed != self.snapshot.run()).then_some(Claim {
-            salt: mix(run, id.into()) as u16,
+            salt: draw_salt(mix(run, id.into())),
             basis: Some(Basis {
                 owned: 1,
                 ..Basis::default()
@@ -135,6 +135,7 @@ impl Table {
             snapshot: own.as_ref().and_then(|it| it.version(&self.fleet)),
             caveat: None,
             holds_command: false,
+            makeup: (draw >> 40 & 3) as u32,
             values,
         };
         (entry, bundle)
@@ -205,7 +206,9 @@ impl Table {
             it.letters.sort_by_key(|it| it.0);
             it.settle(&self.fleet)
         });
-        let values = |it: &Snapshot| Vec::from_iter(it.ids().map(|id| it.row(id).values));
+        let values = |it: &Snapshot| {
+            Vec::from_iter(it.ids().map(|id| (it.row(id).values, it.row(id).makeup)))
+        };
         let is_plain = (&expected, values(&plain), &plain.states)
             == (&decision, values(&snapshot), &snapshot.states);
         let (decision, held) = (decision.unwrap(), Arc::new(snapshot.clone()));
@@ -334,7 +337,7 @@ fn nor_does_a_season_in_which_each_rover_keeps_its_own_hours() {
 #[test]
 fn a_long_season_of_restarts_and_one_of_every_rover_cost_no_member() {
     let mut table = Table::new(800, &["census"], 0);
-    let room = table.fleet.class().sealed_lengths().proposal;
+    let room = table.fleet.sealed_lengths().proposal;
     let longest = (0..120)
         .map(|_| (table.play_any(), table.used()).1)
         .skip(1)
@@ -346,6 +349,20 @@ fn a_long_season_of_restarts_and_one_of_every_rover_cost_no_member() {
     assert_eq!(table.play(|_| true).excluded, [0; 0]);
 }
 
+/// The same `row`, with its values sealed as a rover would seal them, if it has any.
+fn with_check(table: &Table, alias: StationId, row: Vec<u8>) -> Vec<u8> {
+    let (run, sealed) = (table.run, table.fleet.sealed());
+    let read = |row: &[u8]| sealed::SealedEntry::from_bytes(&sealed, run, row);
+    let Some(mut it) = read(&row).filter(|_| sealed.is_rover(alias)) else {
+        return row;
+    };
+    let entry = Entry::of_lags(run, [0, 0], None, it.entry.values).unwrap();
+    let id = table.row_cipher.id_of(alias);
+    let checked = table.row_cipher.seal_entry(id, run, &entry, None).0;
+    it.entry.values = read(&checked).unwrap().entry.values;
+    it.to_bytes(&table.fleet, &sealed, run)
+}
+
 #[test]
 fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
     let (table, rng) = (
@@ -355,7 +372,8 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
     for _ in 0..200 {
         let mut junk =
             |most| Vec::from_iter((0..rng.random_range(0..most)).map(|_| rng.random::<u8>() >> 2));
-        let all = Vec::from_iter((0..42).map(|alias| (alias, junk(16), junk(900))));
+        let all = (0..42).map(|alias| (alias, with_check(table, alias, junk(24)), junk(900)));
+        let all = Vec::from_iter(all);
         let rows = Vec::from_iter(all.iter().map(|it| (it.0, &it.1[..])));
         let bundles = all
             .iter()
@@ -601,18 +619,13 @@ fn cut_by(table: &mut Table, bytes: isize) -> Proposal {
 }
 
 #[test]
-fn a_first_proposal_keeps_as_much_of_each_salt_as_it_has_room_for() {
-    let table = &mut Table::new(800, &["census"], 0);
-    let room = table.fleet.class().sealed_lengths().enclosures as isize;
-    for (bytes, bits) in [(-room, 16), (350, 12), (850, 7)] {
-        let snapshot = cut_by(table, bytes).snapshot;
-        let is_of =
-            |id, flipped| (snapshot.row(id).name.salt).is_of(mix(0, id.into()) as u16 ^ flipped);
-        assert!(
-            (0..800).all(|id| is_of(id, 0) && !is_of(id, 1 << (16 - bits))),
-            "{bits}: {:?}",
-            snapshot.row(0).name.salt
-        );
+fn a_first_proposal_has_room_for_every_bit_of_each_salt() {
+    let table = &mut Table::new(800, &["census", "orders"], 0);
+    let bytes = table.draft(|_| true).0;
+    let snapshot = table.row_cipher.open_proposal(&bytes).unwrap().snapshot;
+    for id in 0..800 {
+        let salt = table.entry(id).0.claim.unwrap().salt;
+        assert_eq!(snapshot.row(id).name.salt, RowSalt::of(salt));
     }
 }
 
@@ -707,7 +720,7 @@ fn a_snapshot_that_was_saved_with_too_many_handovers_is_short_enough_to_hand_in(
     table.snapshot.adopted_runs.clear();
     let newest = table.snapshot.handovers.last().copied();
     let snapshot = (table.snapshot.clone()).adopted(table.fleet.fields(), &table.fleet);
-    let lengths = table.fleet.class().sealed_lengths();
+    let lengths = table.fleet.sealed_lengths();
     assert!(
         table.row_cipher.seal_snapshot(&snapshot).len() <= lengths.proposal + lengths.handovers
     );
@@ -758,22 +771,92 @@ fn a_run_that_every_rover_has_lost_stands_though_its_state_never_reached_a_relay
     }
 }
 
+/// The proposal of these `bytes`, with the sealed values of `alias` altered.
+fn altered(table: &Table, bytes: &[u8], alias: StationId, alter: impl Fn(&mut Values)) -> Vec<u8> {
+    let read = sealed::SealedProposal::from_bytes(&table.fleet, bytes).unwrap();
+    let (mut read, mut row) = ((*read).clone(), read.snapshot.row(alias));
+    alter(&mut row.values);
+    read.snapshot.rows.set(alias, row);
+    read.to_bytes(&table.fleet.sealed())
+}
+
 #[test]
-#[should_panic(expected = "it opens")]
-fn known_issue_a_row_that_a_relay_has_garbled_does_not_open() {
-    let table = Table::new(2, &["census"], 0);
-    let [a, b] = [0, 1].map(|alias| {
-        let (id, fleet) = (table.row_cipher.id_of(alias), table.fleet.sealed());
-        let (row, _) = table.row_cipher.seal_entry(id, 0, &table.entry(id).0, None);
-        let mut read = sealed::SealedEntry::from_bytes(&fleet, 0, &row).unwrap();
-        read.entry.values[0] ^= u32::from(alias);
-        read.to_bytes(&fleet, &fleet, 0)
-    });
+fn a_row_that_a_relay_has_garbled_does_not_open() {
+    let table = &mut Table::new(4, &["census"], 0);
+    table.play(|_| true);
+    let bytes = table.draft(|id| id != 0).0;
+    let opens = |id, alter: &dyn Fn(&mut Values)| {
+        let bytes = altered(table, &bytes, table.row_cipher.alias(id), alter);
+        table.row_cipher.open_proposal(&bytes).is_some()
+    };
+    // The first is absent, and the second a member.
+    for id in [0, 1] {
+        assert!(opens(id, &|_| ()), "the control");
+        for bit in 0..8 * table.fleet.sealed_lengths().values {
+            assert!(!opens(id, &|it| it[bit / 32] ^= 1 << (bit % 32)), "{bit}");
+        }
+    }
+    assert!(!opens(1, &|it| it[1] &= 0xff), "its check is cut off");
+}
+
+#[test]
+fn each_tally_s_makeup_crosses_the_fence_and_follows_its_field() {
+    let more = [
+        "max:a_tally",
+        "max:b_tally",
+        "max:c_tally",
+        "max:d_tally",
+        "max:e_tally",
+    ];
+    let table = &mut Table::new(2, &[&["census"], &more[..]].concat(), 0);
+    let makeup = |fleet: &Fleet| {
+        let part = |place: usize| 1 + u32::from(fleet.fields()[place].name.as_bytes()[0]) % 3;
+        let places = crate::fleet::lengths::room::tallies(fleet.fields());
+        places.map(|it| rows::makeup_at(part(it), it)).sum::<u32>()
+    };
+    let entry = Entry {
+        makeup: makeup(&table.fleet),
+        ..table.entry(0).0
+    };
+    let row = table.row_cipher.seal_entry(0, 0, &entry, None).0;
     let bytes = table.draft_of(Inputs {
-        rows: &[(0, &a), (1, &b)],
+        rows: &[(table.row_cipher.alias(0), &row)],
         ..Inputs::default()
     });
-    assert!(table.row_cipher.open_proposal(&bytes).is_none(), "it opens");
+    table.replica = Replica::from_bytes(table.fleet.clone(), &bytes).unwrap();
+    table.snapshot = table.row_cipher.open_proposal(&bytes).unwrap().snapshot;
+    assert!(entry.makeup > 1 << 14 && table.snapshot.row(0).makeup == entry.makeup);
+    assert!((0..2).all(|it| table.replica.snapshot().row(it).makeup == 0));
+
+    table.run += 1;
+    table.change(
+        vec![Role::Rover; 2],
+        &[&["census"], &more[2..]].concat(),
+        false,
+    );
+    let bytes = table.draft(|id| id == 1).0;
+    let opened = table.row_cipher.open_proposal(&bytes).unwrap().snapshot;
+    for snapshot in [&opened, &table.snapshot] {
+        assert_eq!(snapshot.row(0).makeup, makeup(&table.fleet));
+    }
+}
+
+#[test]
+fn a_garbled_row_stops_results_only_until_its_rover_is_back_or_its_season_ends() {
+    for is_back in [true, false] {
+        let table = &mut Table::new(4, &["census"], 0);
+        table.play(|_| true);
+        let alias = table.row_cipher.alias(0);
+        let bytes = altered(table, table.replica.bytes(), alias, |it| it[0] ^= 1);
+        table.replica = Replica::from_bytes(table.fleet.clone(), &bytes).unwrap();
+        let bytes = table.draft(|id| id != 0).0;
+        assert!(table.row_cipher.open_proposal(&bytes).is_none());
+        if !is_back {
+            table.change(vec![Role::Rover; 4], &["census"], true);
+        }
+        let bytes = table.draft(|id| is_back || id != 0).0;
+        assert!(table.row_cipher.open_proposal(&bytes).is_some());
+    }
 }
 
 #[test]
@@ -820,7 +903,7 @@ fn a_claim_of_two_earlier_starts_takes_the_longer_row_s_room() {
         ..Claim::default()
     };
     let entry = Entry::of_lags(9, [2, 0], Some(claim), Default::default()).unwrap();
-    for (room, is_whole) in [(64, false), (80, true)] {
+    for (room, is_whole) in [(96, false), (128, true)] {
         assert_eq!(entry.fitted(&[], 9, room) == entry, is_whole);
     }
 }

@@ -211,35 +211,53 @@ fn known_issue_a_copy_s_input_has_a_fate_after_its_original_has_lost_its_log() {
     assert_known(taken_before_a_first_commit(true).0);
 }
 
-/// Both fleets draw the same salt for X's restart.
-#[test]
-#[should_panic(expected = "a counted input is gone")]
-fn known_issue_a_copy_with_the_same_salt_displaces_no_counted_input() {
+/// Two seeds for X's start from its first store, whose salts differ, but not in their low 16 bits.
+fn seeds_of_like_salts() -> [u64; 2] {
+    let mut fleet = Fleet::new();
+    let (backup, mut seen) = (fleet.0[X].store.clone(), std::collections::BTreeMap::new());
+    let like = |seed| {
+        start_from(&mut fleet, &backup, seed);
+        Some([seen.insert(fleet.0[X].node.salt() as u16, seed)?, seed])
+    };
+    (1..).find_map(like).unwrap()
+}
+
+fn start_from(fleet: &mut Fleet, backup: &MemoryStore, seed: u64) {
+    let epoch = fleet.0.fleet().clone();
+    fleet.lose_store(X, backup, Lost);
+    fleet.0[X].restart(&epoch, seed).unwrap();
+    fleet.0.tell_time(X);
+}
+
+/// X and a copy of it start with these `seeds`. X has an input counted, and the copy then takes its place.
+fn sum_after_a_copy(seeds: [u64; 2]) -> u64 {
     let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
-    fleet.restart(X);
+    let backup = fleet.0[X].store.clone();
+    start_from(&mut fleet, &backup, seeds[0]);
     fleet.add(500);
     fleet.enter_and_crash();
     assert_eq!(fleet.play(2), 600);
-    copy.restart(X);
+    start_from(&mut copy, &backup, seeds[1]);
     copy.cut_off(true);
     copy.play(2);
     fleet.put_back(X, &copy.0[X].store, Lost);
-    assert_eq!(fleet.play(3), 600, "a counted input is gone");
+    fleet.play(3)
 }
 
-/// X starts twice from one backup, with these `salts`. The first start takes an input that no run counts.
+#[test]
+fn a_copy_with_a_like_salt_displaces_no_counted_input() {
+    assert_ne!(sum_after_a_copy([1, 1]), 600, "the control");
+    assert_eq!(sum_after_a_copy(seeds_of_like_salts()), 600);
+}
+
+/// X starts twice from one backup, with these `seeds`. The first start takes an input that no run counts.
 /// The second writes the row, and its log is lost too.
-fn is_an_uncounted_input_called_counted(salts: [u64; 2]) -> bool {
+fn is_an_uncounted_input_called_counted(seeds: [u64; 2]) -> bool {
     let mut fleet = Fleet::new();
-    let (backup, epoch) = (fleet.0[X].store.clone(), fleet.0.fleet().clone());
-    let start = |fleet: &mut Fleet, salt| {
-        fleet.lose_store(X, &backup, Lost);
-        fleet.0[X].restart(&epoch, salt).unwrap();
-        fleet.0.tell_time(X);
-    };
-    start(&mut fleet, salts[0]);
+    let backup = fleet.0[X].store.clone();
+    start_from(&mut fleet, &backup, seeds[0]);
     let receipt = fleet.add(500);
-    start(&mut fleet, salts[1]);
+    start_from(&mut fleet, &backup, seeds[1]);
     fleet.play(2);
     fleet.wipe(Lost);
     assert_eq!(fleet.play(2), 100);
@@ -247,9 +265,7 @@ fn is_an_uncounted_input_called_counted(salts: [u64; 2]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "no run has counted it")]
-fn known_issue_a_later_start_with_the_same_salt_makes_no_lost_input_counted() {
-    assert!(!is_an_uncounted_input_called_counted([1, 2]), "the control");
-    let is_counted = is_an_uncounted_input_called_counted([1, 1]);
-    assert!(!is_counted, "no run has counted it");
+fn a_later_start_with_a_like_salt_makes_no_lost_input_counted() {
+    assert!(is_an_uncounted_input_called_counted([1, 1]), "the control");
+    assert!(!is_an_uncounted_input_called_counted(seeds_of_like_salts()));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quiet_mesh_core::{
     Catalog, Census, Change, Decision, FenceChoices, FleetError, Input, MemoryStore, PhaseKind,
-    Role, Run, Stall, Stated, StationId, Timing,
+    Role, RowSize, Run, Stall, Stated, StationId, Timing,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
 use quiet_mesh_sim::{Sim, on_frames, player};
@@ -85,7 +85,7 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     let thin = canyon(800, 30_000.0, 1);
-    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 0.95);
+    assert!(thin.stations.len() <= 1_000 && Timing::of(&thin.class).air_seconds() <= 1.2);
     let mut class = dense(thin).class;
     // With one crossing, and no more room for claims.
     let short = quiet_mesh_core::Class {
@@ -94,9 +94,9 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s, with_retries_s) in [
-        ("reference", 0.75, 1.3),
+        ("reference", 1.0, 1.35),
         ("802.15.4", 20.0, 30.0),
-        ("sx1262-sf5", 65.0, 105.0),
+        ("sx1262-sf5", 76.0, 107.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();
@@ -130,18 +130,22 @@ fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_c
 
 /// A fleet's run numbers follow from its period, so one whose run only just fitted must keep it.
 #[test]
-fn the_room_for_salts_changes_no_period_and_a_fleet_commits_without_it() {
+fn a_period_with_no_time_for_full_rows_gets_short_ones_and_then_no_room_for_salts() {
     let mut scenario = canyon(200, 4_000.0, 1);
-    let class = &mut scenario.class;
-    let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().proposal_len;
-    let whole = room(class);
-    class.stated = Some(Stated::period(3));
-    while room(class) == whole {
-        class.save_ms += 1;
+    scenario.class.stated = Some(Stated::period(3));
+    let cuts: [fn(FenceChoices) -> bool; 2] =
+        [|it| it.row_size == RowSize::Short, |it| it.lacks_salts];
+    for (is_cut, (bytes_a_rover, runs)) in cuts.into_iter().zip([(5, 2), (2, 3)]) {
+        let class = &mut scenario.class;
+        let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().proposal_len;
+        let before = room(class);
+        while !is_cut(class.choices().fence.unwrap()) {
+            class.save_ms += 1;
+        }
+        class.validate().unwrap();
+        assert_eq!(room(class), before - bytes_a_rover * 200);
+        assert_eq!(runs_to_recover(&scenario, 0, 7), runs);
     }
-    class.validate().unwrap();
-    assert_eq!(room(class), whole - 2 * 200);
-    assert_eq!(runs_to_recover(&scenario, 0, 7), 2);
 }
 
 #[test]
@@ -491,5 +495,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "5cdca5266b7756e4");
+    assert_eq!(&frames.finalize().to_hex()[..16], "f750e40b6d4cbd7e");
 }

@@ -96,7 +96,7 @@ fn a_sender_that_missed_the_run_is_told_of_it_and_repeats_nothing() {
 fn a_sender_that_falls_silent_at_any_time_costs_the_others_no_commit() {
     use OrderFate::{Carried, Delivered};
     let mut fates = BTreeSet::new();
-    for blocks in 1..12 {
+    for blocks in 1..20 {
         let mut sim = fleet(24, ALL);
         let from = blocks * sim.fleet().timing().block_slots;
         let mut fading = on_frames(|it, frame| {

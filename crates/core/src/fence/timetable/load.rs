@@ -1,7 +1,7 @@
 //! What a run must have time for.
 
 use crate::fence::frames::{ASKS, BATTERY_TURNS};
-use crate::{Class, RadioRate};
+use crate::{Class, RadioRate, RowSize};
 
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
 pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
@@ -46,6 +46,10 @@ pub struct Load {
     pub has_time_for_urgent: bool,
     /// The contests beyond those of a camp with a cell and a half. None is added once one cell has time for a camp.
     pub more_contests: u8,
+    /// What the lengths of its rows and its proposal allow for.
+    pub row_size: RowSize,
+    /// A contest has so many rounds fewer, so that long rows on a slow radio lengthen no invitation.
+    pub fewer_rounds: u8,
     /// Whether it is the [window's](Self::of_window).
     pub is_window: bool,
     /// The radio.
@@ -55,7 +59,11 @@ pub struct Load {
 impl Load {
     /// That of `class`.
     pub fn of(class: &Class) -> Load {
-        let lengths = class.sealed_lengths();
+        Load::with_rows(class, RowSize::Full)
+    }
+
+    pub(crate) fn with_rows(class: &Class, row_size: RowSize) -> Load {
+        let lengths = class.sealed_lengths(row_size);
         let (rovers, shape) = (class.rovers().max(1), class.fence.map(|it| it.shape));
         // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
         let spread_out = shape.map_or(0, |it| 3 * rovers / it.stations.max(1));
@@ -73,6 +81,8 @@ impl Load {
             fetch_displaces_rows: false,
             has_time_for_urgent: false,
             more_contests: 0,
+            row_size,
+            fewer_rounds: 0,
             is_window: false,
             radio: class.radio,
         }

@@ -19,7 +19,7 @@ pub use layout::Layout;
 pub use load::Load;
 pub(crate) use pool::{POOLERS, PoolTurn};
 pub use shape::Shape;
-pub(crate) use sizing::{Budget, SHORT_STATE};
+pub(crate) use sizing::{Budget, ROUNDS, SHORT_STATE};
 pub(crate) use stage::Binding;
 pub use stage::{Block, Stage};
 pub(crate) use waves::CYCLE;

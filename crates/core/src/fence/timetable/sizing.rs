@@ -11,7 +11,7 @@ use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 
 /// The rounds of a contest between two echoes.
-const ROUNDS: usize = 16;
+pub(crate) const ROUNDS: usize = 16;
 
 /// Every fence allows for two contests of this length.
 const QUICK_CONTEST_NS: u64 = 220_000_000;
@@ -139,7 +139,7 @@ impl Sizing {
         let most_ns = (ROUNDS as u64 * round_ns(16)).max(QUICK_CONTEST_NS);
         match self.load.is_window {
             true => ((most_ns / round_ns(self.load.longest_row + 8)) as usize).clamp(1, ROUNDS),
-            false => ROUNDS,
+            false => ROUNDS.saturating_sub(self.load.fewer_rounds.into()).max(1),
         }
     }
 

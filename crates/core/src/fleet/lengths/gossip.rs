@@ -1,16 +1,17 @@
 //! How long the frames and the run of rovers alone are.
 
-use crate::{Class, ScheduleKind, Slot, TAG_LEN};
+use crate::{Class, MAX_FIELDS, ScheduleKind, Slot, TAG_LEN};
 
 /// Room for a report and a few entries of the census.
 const MIN_BODY_LEN: usize = 66;
 
 /// What a frame with one entry takes beyond the class's `entry_bits`: 134 bits for the report, the
 /// id and an empty sample, and up to 5 for each of the 18 numbers, which state their widths.
-const LONE_ENTRY_OVERHEAD_BITS: usize = 134 + 5 * 18;
+const LONE_ENTRY_OVERHEAD_BITS: usize = 134 + WIDTH_BITS * 18;
+const WIDTH_BITS: usize = 5;
 
 /// The most that a claim gains in a frame, where its counts have fixed widths.
-const CLAIM_OVERHEAD_BITS: usize = 48;
+const CLAIM_OVERHEAD_BITS: usize = 80;
 
 /// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
 const PIECE_OVERHEAD: usize = 30;
@@ -48,10 +49,11 @@ pub(crate) fn body_len(class: &Class) -> usize {
     best_body_len(class).min(most).max(least)
 }
 
-/// The bits of an entry that fit a frame with any claim. Unless the fields are many, that is far more than
+/// The bits of an entry of so many `fields` that fit a frame with any claim. Unless they are many, that is far more than
 /// the class's `entry_bits`.
-pub(crate) fn claimant_room(frame_len: usize) -> usize {
-    8 * (frame_len - TAG_LEN) - LONE_ENTRY_OVERHEAD_BITS - CLAIM_OVERHEAD_BITS
+pub(crate) fn claimant_room(frame_len: usize, fields: usize) -> usize {
+    let unstated = WIDTH_BITS * (MAX_FIELDS - fields);
+    8 * (frame_len - TAG_LEN) + unstated - LONE_ENTRY_OVERHEAD_BITS - CLAIM_OVERHEAD_BITS
 }
 
 /// Small frames make more laps of the same air time, which is what a deep mesh needs. So they are

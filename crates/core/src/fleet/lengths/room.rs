@@ -8,11 +8,14 @@ pub(crate) const COMMIT_LAG_BITS: u32 = 8;
 /// What the census's term takes, beyond a class's `input_bits`.
 pub(crate) const TERM_BITS: usize = 1;
 
-/// Tells two starts of a rover apart.
-pub(crate) type Salt = u16;
+/// The width of the number that tells two starts of a rover apart.
+pub(crate) const SALT_BITS: u32 = 31;
+
+/// What an entry and a row say of the inputs that each tally is made of.
+pub(crate) const MAKEUP_BITS: u32 = 2;
 
 /// A claim with nothing but its salt.
-const SALTED_BITS: u32 = Salt::BITS + 1;
+const SALTED_BITS: u32 = SALT_BITS + 1;
 
 /// The room for the lags of a rover that has missed a few runs.
 const SHORT_LAG_BITS: u32 = 12;
@@ -39,6 +42,12 @@ pub(crate) fn entry_room(fields: &[Field]) -> usize {
         + number_len((1 << COMMIT_LAG_BITS) - 1, COMMIT_LAG_BITS);
     let without_memos = long_lags + (all - memo_bits + memos().count() as u32).max(SALTED_BITS);
     1 + without_memos.max(SHORT_LAG_BITS + all) as usize
+        + MAKEUP_BITS as usize * tallies(fields).count()
+}
+
+/// The places of the tallies among `fields`.
+pub(crate) fn tallies(fields: &[Field]) -> impl Iterator<Item = usize> {
+    (0..fields.len()).filter(|&it| fields[it].kind == FieldKind::Tally)
 }
 
 /// The most bytes that postcard makes of a bundle, in a class with room for `order_bytes`.

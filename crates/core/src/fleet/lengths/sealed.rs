@@ -1,14 +1,61 @@
 //! The room that a run on a fence gives to what rovers seal.
 
-use super::room::{MAX_SENDERS, Salt, TERM_BITS, bundle_room};
+use serde::{Deserialize, Serialize};
+
+use super::room::{MAKEUP_BITS, MAX_SENDERS, TERM_BITS, bundle_room};
 use crate::algorithms::BID_BITS;
-use crate::{Class, MAX_FIELDS, TAG_LEN};
+use crate::{Class, Fleet, MAX_FIELDS, TAG_LEN};
 
-/// The room in an entry for its lags and its claim, beside its values.
-pub(crate) const OPEN_BITS: usize = 64;
+/// The bytes by which a rover knows that no relay has altered a full row. They end its **tail**, which follows
+/// its values under their seal, and begins with its makeup.
+pub(crate) const CHECK_LEN: usize = 2;
 
-/// The bytes that it gains where the period has time for them: for another start, or longer lags.
-pub(crate) const MORE_OPEN_LEN: usize = 2;
+/// The tail has the makeup of one tally for so many bits of the values.
+pub(crate) const BITS_A_MAKEUP: u32 = 16;
+
+/// How much room a fleet's rows have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RowSize {
+    /// With a check of its values, and room for every rover's salt.
+    #[default]
+    Full,
+    /// With no check, and room for half of the salts. It is only for a period that has no time for more.
+    Short,
+}
+
+impl RowSize {
+    /// The bytes in an entry for its lags and its claim, beside its values.
+    fn open_len(self) -> usize {
+        match self {
+            RowSize::Full => 12,
+            RowSize::Short => 8,
+        }
+    }
+
+    /// What a proposal sets aside for each rover's salt.
+    fn salt_len(self) -> usize {
+        match self {
+            RowSize::Full => 4,
+            RowSize::Short => 2,
+        }
+    }
+
+    /// The bytes that an entry gains where the period has time for them: for another start, or longer lags.
+    pub(crate) fn more_open_len(self) -> usize {
+        self.salt_len()
+    }
+
+    /// What values of `len` bytes take once they are sealed. The very widest leave no room for a tail.
+    pub(crate) fn sealed_len(self, len: usize) -> usize {
+        let makeup_bits = (8 * len).div_ceil(BITS_A_MAKEUP as usize) * MAKEUP_BITS as usize;
+        let full = len + makeup_bits.div_ceil(8) + CHECK_LEN;
+        match self {
+            RowSize::Full if full <= 4 * MAX_FIELDS => full,
+            _ => len,
+        }
+    }
+}
 
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
@@ -41,8 +88,10 @@ const LEAST_HANDOVERS_LEN: usize = 160;
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SealedLengths {
-    /// One rover's values.
+    /// One rover's values, with any tail.
     pub values: usize,
+    /// The part of the longest row that is for its lags and its claim.
+    pub open: usize,
     pub usual_row: usize,
     pub longest_row: usize,
     /// With no more receipts than a run's senders leave.
@@ -62,22 +111,38 @@ pub(crate) struct SealedLengths {
     pub handovers: usize,
 }
 
-impl Class {
+impl Fleet {
+    pub(crate) fn row_size(&self) -> RowSize {
+        (self.timetable()).map_or(RowSize::Full, |it| it.load().row_size)
+    }
+
     pub(crate) fn sealed_lengths(&self) -> SealedLengths {
-        let values =
-            ((self.input_bits + TERM_BITS).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS);
+        self.class().sealed_lengths(self.row_size())
+    }
+}
+
+impl Class {
+    /// The bytes of one rover's values, before they are sealed.
+    pub(crate) fn values_len(&self) -> usize {
+        ((self.input_bits + TERM_BITS).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS)
+    }
+
+    pub(crate) fn sealed_lengths(&self, size: RowSize) -> SealedLengths {
+        let (values, open) = (size.sealed_len(self.values_len()), size.open_len());
         let with_orders = |len: usize| if self.order_bytes > 0 { len } else { 0 };
         let receipts = with_orders(2 * RECEIPTS_STEP);
         let state = PAGE_LEN + STATE_HEAD_LEN + self.state_bytes + receipts + TAG_LEN;
         let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);
         let enclosures = state + bundles(MAX_SENDERS);
         let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
-        let salts = self.rovers() * size_of::<Salt>();
+        let salts = self.rovers() * size.salt_len();
         let proposal = HEAD_LEN + bits.div_ceil(8) + salts + enclosures;
         SealedLengths {
             values,
-            usual_row: values + 2,
-            longest_row: values + OPEN_BITS / 8 + with_orders(BID_BITS as usize / 8),
+            open,
+            // After a morning's start every row has a salt.
+            usual_row: values + 1 + size.salt_len() / 2,
+            longest_row: values + open + with_orders(BID_BITS as usize / 8),
             state,
             receipts: receipts + bundles(MAX_SENDERS),
             bundle: bundles(1),

@@ -10,7 +10,7 @@ use super::follow::Sight;
 use super::standing::Standing;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
-use crate::snapshot::claim::{self, Basis, Claim, Salt, named, next_salt};
+use crate::snapshot::claim::{self, Basis, Claim, draw_salt, named, next_salt};
 use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
@@ -137,7 +137,7 @@ impl Keeper {
         self.end_session(count(since));
         self.needs_next_salt = false;
         self.standing = Standing::Claimant {
-            salt: mix(self.session, 0) as Salt,
+            salt: draw_salt(mix(self.session, 0)),
             since,
             term: is_first.then_some(0),
         };

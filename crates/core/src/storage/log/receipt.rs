@@ -331,7 +331,7 @@ impl Receipt {
             3 => self.last_run = Some(value.into()),
             4 => *self.key.get_or_insert(0) |= u64::from(value) << u32::BITS,
             5 => *self.key.get_or_insert(0) |= u64::from(value),
-            _ => drop(self.claims.insert(value.try_into().ok()?, holds)),
+            _ => drop(self.claims.insert(value, holds)),
         }
         Some(())
     }
@@ -432,7 +432,7 @@ mod tests {
             "7.9y.9n",
             "7.e",
             "7.é",
-            "7.10000655366y",
+            "7.52949672966y",
             "7.10000000007y",
             "7.5000000123n",
             "7.6000000123y.6000000004y",

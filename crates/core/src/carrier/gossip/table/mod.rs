@@ -172,7 +172,7 @@ impl Table {
         let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
         let mut table = Table::new(&fleet, run, Key([1; 32]));
         for (id, [lag, tally, priority]) in members {
-            let row = [lag, 0, 0, 0, 0, tally, priority];
+            let row = [lag, 0, 0, 0, 0, 0, 0, 0, tally, priority];
             table.put(id, Entry::from_row(&row, run).unwrap());
         }
         table

@@ -1,0 +1,32 @@
+//! Rows that release 0.15.0 sealed with no check, and named by salts of 16 bits.
+
+use std::fs;
+
+use crate::fleet::Fleet;
+
+/// `rows-of-0.15.0.sh` played it through run 3. Rover 2 has since lost its log.
+#[test]
+fn the_relays_table_and_a_receipt_of_0_15_0_hold_after_the_upgrade() {
+    let mut fleet = Fleet::unpacked("rows-of-0.15.0");
+    fleet.erase("fleet/station-2/state");
+    fs::remove_file(fleet.dir().join("fleet/station-2/identity/own-entry")).unwrap();
+    fleet.start_channel("virtual");
+    let all = 0..fleet.scenario().stations.len();
+    all.clone().for_each(|id| fleet.switch_on(id));
+    all.for_each(|id| fleet.await_epoch(id, 0));
+    let run = fleet.play_until(4..10, |run| {
+        let result = fleet.result(0, run);
+        assert!(
+            result.is_null() || result["season_sum"] == 1_255,
+            "{result}"
+        );
+        result["count"] == 8
+    });
+    assert!((4..run).any(|it| fleet.result(0, it)["follows"] == 3));
+
+    let receipt = fs::read_to_string(fleet.dir().join("receipt")).unwrap();
+    let again = "submit fleet/station-2 --add 1000 --key salted --wait --timeout 120";
+    fleet.run(&format!("{again} --receipt {receipt}"));
+    fleet.play_through(run + 1);
+    assert_eq!(fleet.result(0, run + 1)["sum"], 1_255);
+}
