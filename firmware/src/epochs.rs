@@ -106,7 +106,7 @@ impl Papers {
         let fleet = it
             .fleet(algorithm?, Some(layout.into()))?
             .with_table_history(self.table_history)
-            .resting(self.rest);
+            .resting(self.rest, &[]);
         let roams = fleet.is_rover(id) && fleet.index_of(id).is_none();
         Ok(roams.then_some(fleet).ok_or(ONLY)?)
     }

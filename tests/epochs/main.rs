@@ -24,6 +24,7 @@ mod periods;
 mod repeats;
 mod reports;
 mod restore;
+mod rests;
 mod routine;
 mod stolen;
 mod stragglers;

@@ -184,8 +184,13 @@ pub struct Battery {
 impl Battery {
     /// Whether `run` was a second or later turn of a level that was `told_in` a run. If that run heard of the station and
     /// brought none, the station has no gauge any more.
-    pub fn was_due_again_in(told_in: Run, run: Run) -> bool {
-        run > told_in + BATTERY_TURNS && (run - told_in).is_multiple_of(BATTERY_TURNS)
+    pub fn was_due_again_in(
+        told_in: Run,
+        run: Run,
+        numbering: &quiet_mesh_core::Numbering,
+    ) -> bool {
+        let runs = numbering.count(told_in..run).0;
+        runs > BATTERY_TURNS && runs.is_multiple_of(BATTERY_TURNS)
     }
 
     /// Whether it is under [`LOW_BATTERY`].
@@ -284,5 +289,10 @@ impl Status {
         let mut numbering = self.skipped.clone();
         numbering.rests.clone_from(&self.rests);
         numbering
+    }
+
+    /// The last run to have ended, where [`Self::last_run`] may be a number that the fleet rested in.
+    pub fn last_played(&self) -> Option<Run> {
+        self.last_run.map(|it| self.numbering().last_up_to(it))
     }
 }

@@ -37,7 +37,7 @@ pub(crate) fn render(
         ("fleet_records", "The records that the history has", console.reports.as_ref().map(|it| it.found.records)),
         ("gateway_urgent_messages", "The urgent messages that nobody has cleared", Some(console.urgent.len() as u64)),
         ("gateway_current", "Whether the station is known to have seen no run end since the last result", Some(is_current.into())),
-        ("gateway_last_run", "The latest run to have ended at the station", view.status.as_ref().and_then(|it| it.last_run)),
+        ("gateway_last_run", "The latest run to have ended at the station", view.status.as_ref().and_then(|it| it.last_played())),
         ("gateway_alarms", "The alarms of the station and the gateway", Some(view.alarms().len() as u64)),
         ("gateway_station_up", "Whether the station answers", view.is_up(Part::Station).map(u64::from)),
         ("gateway_broker_up", "Whether the broker is connected", view.is_up(Part::Broker).map(u64::from)),

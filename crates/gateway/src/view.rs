@@ -188,7 +188,7 @@ impl View {
             |at: Timestamp| (0..=RECORDING_S).contains(&(now.as_second() - at.as_second()));
         match self.run_before.filter(|it| is_fresh(it.1)) {
             Some((run, _)) => run,
-            None => self.status.as_ref()?.last_run,
+            None => self.status.as_ref()?.last_played(),
         }
     }
 
@@ -247,9 +247,14 @@ impl View {
     fn take_batteries(&mut self, fresh: Vec<Battery>) {
         let is_relay =
             |id| (self.roster.get(usize::from(id))).is_some_and(|it| it.role == Role::Relay);
+        let numbering = self
+            .status
+            .as_ref()
+            .map(Status::numbering)
+            .unwrap_or_default();
         let has_no_gauge = |it: &Battery| {
             self.fence.as_ref().is_some_and(|fence| {
-                Battery::was_due_again_in(it.run, fence.run)
+                Battery::was_due_again_in(it.run, fence.run, &numbering)
                     && fence
                         .upkeep
                         .down
@@ -293,8 +298,8 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
             let (roster, rows) = (station.roster()?, station.rows()?);
             let (fence, batteries) = (station.fence()?, station.batteries()?);
             let (map, mut view) = (station.map()?, gateway.view());
-            let before = view.status.as_ref().map(|it| it.last_run);
-            if before != Some(status.last_run) {
+            let before = view.status.as_ref().map(Status::last_played);
+            if before != Some(status.last_played()) {
                 let was_watching = view.is_up(Part::Station) == Some(true);
                 view.run_before = before
                     .filter(|_| was_watching)

@@ -59,7 +59,7 @@ impl Season {
         for report in self.reports.values().filter(|it| it.decision().is_some()) {
             self.numbering.note_played(report.run);
         }
-        self.reports.retain(|&run, _| !self.numbering.skips(run));
+        (self.reports).retain(|&run, it| it.decision().is_some() || !self.numbering.skips(run));
     }
 
     /// Leaves out the runs before the first record, which may never have been. Returns where it now begins.

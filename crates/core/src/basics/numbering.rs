@@ -1,9 +1,14 @@
 //! Which numbers were runs. A fleet that rests plays only some, and up to release 0.14.0 a new period skipped
 //! some. So a difference of two numbers counts no runs.
+//!
+//! A number is called a rest only if no epoch can have played it. A change of the period begins with a commit, at a
+//! run that nobody knows in advance. So the operator signs [bounds](Numbering::bound_change) on it, and a
+//! station that was there [narrows them](Numbering::enter_epoch).
 
 use alloc::vec::Vec;
-use core::ops::Range;
+use core::ops::{Range, RangeInclusive};
 
+use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 
 use crate::Run;
@@ -27,7 +32,7 @@ pub struct Numbering {
 }
 
 /// From one number until the next rest begins, only those were runs that `every` divides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rest {
     /// That number.
     pub from: Run,
@@ -36,16 +41,49 @@ pub struct Rest {
 }
 
 impl Numbering {
-    /// Notes a `rest`, unless that is the one in force. Returns whether it has.
-    pub fn rest(&mut self, rest: Rest) -> bool {
-        let is_news = self.rests.last().map_or(1, |it| it.every) != rest.every;
-        if is_news {
-            self.rests.retain(|it| it.from < rest.from);
+    /// That of a fleet with these `rests`.
+    pub fn resting(rests: &[Rest]) -> Self {
+        let (skips, rests) = (Vec::new(), rests.into());
+        Numbering { skips, rests }
+    }
+
+    /// Notes a `rest`, in the place of all that it knew of the numbers from there on.
+    fn rest(&mut self, rest: Rest) {
+        self.rests.retain(|it| it.from < rest.from);
+        if self.every_at(rest.from) != rest.every {
             self.rests.push(rest);
             self.rests
                 .drain(..self.rests.len().saturating_sub(MOST_SKIPS));
         }
-        is_news
+    }
+
+    /// Notes that a fleet which plays one number in `old` will play one in `new`, from one of those that it
+    /// `may_begin` with. Among those, a number is a run if it is one at either pace.
+    pub fn bound_change(&mut self, (old, new): (Run, Run), may_begin: RangeInclusive<Run>) {
+        let (earliest, latest) = may_begin.into_inner();
+        for (from, every) in [(earliest, gcd(old, new)), (latest.max(earliest), new)] {
+            self.rest(Rest { from, every });
+        }
+    }
+
+    /// Goes on in an epoch that is in force `now`. What it knew of the numbers from `known_until` on gives way
+    /// to the bounds that the epoch has `signed`.
+    pub fn enter_epoch(&mut self, known_until: Run, signed: &Numbering, now: Rest) {
+        let from = known_until.min(now.from);
+        let every = signed.every_at(from);
+        let later = signed.rests.iter().filter(|it| it.from > from).copied();
+        let rests = [Rest { from, every }].into_iter().chain(later).chain([now]);
+        rests.for_each(|it| self.rest(it));
+    }
+
+    fn every_at(&self, number: Run) -> Run {
+        let rest = self.rests.iter().rfind(|it| it.from <= number);
+        rest.map_or(1, |it| it.every)
+    }
+
+    /// The last run up to this `number`.
+    pub fn last_up_to(&self, number: Run) -> Run {
+        self.back(number + 1, RunCount(1))
     }
 
     /// Notes that no run had these `numbers`.
@@ -63,10 +101,10 @@ impl Numbering {
             .drain(..self.skips.len().saturating_sub(MOST_SKIPS));
     }
 
-    /// Adds what another station knows.
+    /// Adds what another station knows. Of two lists of rests, the one that has heard of the later change is right.
     pub fn merge(&mut self, other: Numbering) {
         other.skips.into_iter().for_each(|it| self.skip(it));
-        if other.rests.len() > self.rests.len() {
+        if other.rests.last().map(|it| it.from) > self.rests.last().map(|it| it.from) {
             self.rests = other.rests;
         }
     }
@@ -86,8 +124,7 @@ impl Numbering {
 
     /// Whether the fleet rested through this `number`.
     pub fn rests_in(&self, number: Run) -> bool {
-        let rest = self.rests.iter().rfind(|it| it.from <= number);
-        rest.is_some_and(|it| !number.is_multiple_of(it.every))
+        !number.is_multiple_of(self.every_at(number))
     }
 
     /// Whether no run had this `number`.
@@ -181,4 +218,37 @@ fn it_agrees_with_a_list_of_the_runs() {
             );
         }
     }
+}
+
+#[test]
+fn no_station_takes_a_run_for_a_rest_and_one_that_was_there_knows_each_rest() {
+    use rand::prelude::*;
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let mut missed_changes = 0;
+    for _ in 0..300 {
+        let (mut signed, mut witness, mut visitor) = <(Numbering, Numbering, Numbering)>::default();
+        let (mut runs, mut began, mut old, mut visited_until) = (Vec::new(), 0, 1, 0);
+        for _ in 0..5 {
+            let (earliest, every) = (
+                began + rng.random_range(1..40),
+                *[1, 1, 2, 3, 8].choose(rng).unwrap(),
+            );
+            let from = earliest + rng.random_range(0..=9);
+            runs.extend((began..from).filter(|it| it % old == 0));
+            signed.bound_change((old, every), earliest..=earliest + 9);
+            witness.enter_epoch(from, &signed, Rest { from, every });
+            assert_eq!(Vec::from_iter(witness.runs(0..from)), runs);
+            if rng.random() {
+                visitor.enter_epoch(visited_until, &signed, Rest { from, every });
+                assert!(runs.iter().all(|&it| !visitor.rests_in(it)));
+                visited_until = from;
+            } else {
+                missed_changes += usize::from(every != old);
+            }
+            assert!(runs.iter().all(|&it| !signed.rests_in(it)));
+            assert_eq!(signed.every_at(earliest + 9), every);
+            (began, old) = (from, every);
+        }
+    }
+    assert!(missed_changes > 100);
 }

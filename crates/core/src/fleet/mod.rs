@@ -11,6 +11,7 @@ pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
 mod powers;
+mod rests;
 pub(crate) mod stated;
 pub(crate) mod table_history;
 pub(crate) mod timing;
@@ -27,7 +28,8 @@ use crate::chain::Epoch;
 use crate::fence::Index;
 use crate::fence::timetable::{Layout, Timetable};
 use crate::{
-    Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, Run, ScheduleKind, StationId, Timing,
+    Algorithm, Class, ClassError, Field, MAX_FIELDS, Numbering, Role, ScheduleKind, StationId,
+    Timing,
 };
 
 /// Every fence allows for rovers that move at least this fast while they are invited.
@@ -48,6 +50,8 @@ pub struct Fleet {
     history: Arc<table_history::TableHistory>,
     /// At least 1.
     rest: u8,
+    /// Its rests so far, as far as the operator could know them.
+    signed_numbering: Numbering,
     fence: Option<Arc<Layout>>,
     timetable: Option<Arc<Timetable>>,
     indices: Indices,
@@ -185,6 +189,7 @@ impl Fleet {
             may_drop_fields: false,
             history: Arc::default(),
             rest: 1,
+            signed_numbering: Numbering::default(),
             commons: None,
             powers: fence
                 .as_ref()
@@ -230,24 +235,6 @@ impl Fleet {
     /// The roster epoch, from 0.
     pub fn epoch(&self) -> u32 {
         self.link.number
-    }
-
-    /// The same fleet, playing only one run in `rest`. The others abort off the air.
-    pub fn resting(self: Arc<Self>, rest: u8) -> Arc<Self> {
-        Arc::new(Fleet {
-            rest: rest.max(1),
-            ..Arc::unwrap_or_clone(self)
-        })
-    }
-
-    /// The periods from one run that is played to the next.
-    pub fn rest(&self) -> Run {
-        self.rest.into()
-    }
-
-    /// Whether `run` is on the air.
-    pub fn plays(&self, run: Run) -> bool {
-        run.is_multiple_of(self.rest())
     }
 
     /// Each station's role, by id.

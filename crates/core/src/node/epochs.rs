@@ -67,9 +67,14 @@ impl Numbering {
         let (mut numbering, unproven): (Numbering, Option<Range<Run>>) =
             load(store, crate::Record::Skips)?.unwrap_or_default();
         unproven.inspect(|it| numbering.forget_from(it.start));
-        numbering.rests = load(store, crate::Record::Rests)?.unwrap_or_default();
+        (numbering.rests, _) = saved_rests(store)?;
         Ok(numbering)
     }
+}
+
+/// The rests in a `store`, and the epoch in which they were noted.
+pub(super) fn saved_rests(store: &dyn Store) -> Result<(Vec<Rest>, u32), StoreError> {
+    Ok(load(store, crate::Record::Rests)?.unwrap_or_default())
 }
 
 /// [`Node::taken_back_from`], for station `id` while it is stopped.
@@ -87,16 +92,27 @@ impl Node {
         &self.numbering
     }
 
-    /// Notes from when a new epoch rests. Its first run may be one that the last epoch has played.
-    pub(super) fn note_rest(&mut self) {
-        let from = crate::snapshot::count(self.heard_run()).max(self.fleet.link().start.run);
-        if self.numbering.rest(Rest {
-            from,
-            every: self.fleet.rest(),
-        }) {
-            (self.account.saver).save_record(encode(crate::Record::Rests, &self.numbering.rests));
-            (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&self.numbering));
+    /// Brings the rests up to a new epoch, which is in force as `run` starts.
+    pub(super) fn note_rests(&mut self, run: Run) {
+        let (epoch, before) = (self.fleet.epoch(), self.rests_noted_in);
+        if epoch == before {
+            return;
         }
+        // Only a commit shows that an epoch was still in force. A run may also abort on the wrong side of a break.
+        let commit = self.last_commits[0].filter(|it| it.epoch == before);
+        let last_rest = self.numbering.rests.last().map_or(0, |it| it.from);
+        let known_until = last_rest.max(commit.map_or(0, |it| it.run + 1));
+        let now = Rest {
+            from: run.max(self.fleet.link().start.run),
+            every: self.fleet.rest(),
+        };
+        (self.numbering).enter_epoch(known_until, self.fleet.signed_numbering(), now);
+        self.rests_noted_in = epoch;
+        if !self.numbering.rests.is_empty() {
+            let rests = encode(crate::Record::Rests, &(&self.numbering.rests, epoch));
+            self.account.saver.save_record(rests);
+        }
+        (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&self.numbering));
     }
 
     /// The recent decisions that are not saved yet. A driver may [read](Recent::read) the others
@@ -179,6 +195,7 @@ impl Node {
             unproven: _,
             endorsed: _,
             numbering: _,
+            rests_noted_in: _,
             asks: _,
             last_commits: _,
             last_header: _,
@@ -280,6 +297,7 @@ impl Node {
             discards: _,
             playing: _,
             numbering: _,
+            rests_noted_in: _,
             // It has the time of each run, and keeps those of a wrong clock.
             endorsed: _,
             // No clock moves these.

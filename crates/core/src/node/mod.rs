@@ -88,6 +88,8 @@ pub struct Node {
     unproven: Unproven,
     endorsed: Endorsements,
     numbering: Numbering,
+    /// The epoch whose rests it has.
+    rests_noted_in: u32,
     /// [`Record::Asks`].
     asks: Vec<Range<Run>>,
     /// Those of the last two proposals which the station has seen decided since it started, newest first.
@@ -156,6 +158,7 @@ impl Node {
             unproven: Unproven::load(store)?,
             endorsed: Endorsements::load(store)?,
             numbering: Numbering::load(store)?,
+            rests_noted_in: epochs::saved_rests(store)?.1,
             asks: load(store, Record::Asks)?.unwrap_or_default(),
             last_commits: [None; 2],
             last_header: None,

@@ -14,7 +14,7 @@ impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
         self.sit_out_if_unsure(run, slot, before.or(self.saved_at()));
         self.close();
-        self.note_rest();
+        self.note_rests(run);
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
             let missed =
                 before.next_run()..run + Run::from(slot >= self.fleet.timing().cutoff_slot);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Snapshot;
 use super::entry::{Standing, bid_field};
 use super::orders::{Content, Letter, Note};
-use crate::{Fleet, LEARNABLE_RUNS, Run, StationId, quorum_of};
+use crate::{Fleet, LEARNABLE_RUNS, Run, RunCount, StationId, quorum_of};
 
 /// The most dispatches that wait in the snapshot for their senders or addressees.
 const MAX_RECEIPTS: usize = 64;
@@ -27,7 +27,7 @@ const FORGOTTEN: StationId = StationId::MAX;
 const MAX_IDLE: usize = 4;
 
 /// For so many runs with members after a rover was last heard, it is taken to be asleep or passing out of reach.
-pub(crate) const AWAITED_RUNS: Run = 32;
+pub(crate) const AWAITED_RUNS: RunCount = RunCount(32);
 
 /// An order that a run has carried or withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -132,9 +132,11 @@ impl Dispatch {
     }
 
     /// If it has arrived: no later run than this was the first to show that.
-    fn shown_by(&self) -> Option<Run> {
+    fn shown_by(&self, fleet: &Fleet) -> Option<Run> {
         match self.stage {
-            Stage::Arrived { .. } => Some(self.run + 1 + self.to.map_or(0, |_| AWAITED_RUNS)),
+            Stage::Arrived { .. } => {
+                Some(self.run + 1 + self.to.map_or(0, |_| fleet.numbers_of(AWAITED_RUNS)))
+            }
             Stage::ArrivedLate { shown_in, .. } => Some(shown_in),
             _ => None,
         }
@@ -220,8 +222,13 @@ impl Snapshot {
             .sum()
     }
 
-    /// The runs since `run`, less those with no members.
-    pub fn age(&self, run: Run) -> Run {
+    /// Whether no more than [`AWAITED_RUNS`] with members have followed `run`.
+    pub fn is_recent(&self, fleet: &Fleet, run: Run) -> bool {
+        self.age(run) <= fleet.numbers_of(AWAITED_RUNS)
+    }
+
+    /// The numbers since `run`, less those of runs with no members.
+    fn age(&self, run: Run) -> Run {
         let now = self.last_counted().unwrap_or(0);
         now.saturating_sub(run + self.idle_since(run))
     }
@@ -235,7 +242,8 @@ impl Snapshot {
         let new = runs.filter_map(|(after, follows)| Some((after?, follows?.checked_sub(after?)?)));
         let new = Vec::from_iter(new.filter(|it| it.1 > 0 && bid_field(fleet).is_some()));
         let (mut stretches, idle) = (self.idle().to_vec(), new.iter().map(|it| it.1).sum::<Run>());
-        stretches.retain(|it| self.age(it.0) <= AWAITED_RUNS + 1 + idle);
+        stretches
+            .retain(|it| self.age(it.0) <= fleet.numbers_of(AWAITED_RUNS) + fleet.rest() + idle);
         stretches.extend(new);
         stretches.sort_by_key(|it| Reverse(it.1));
         stretches.truncate(MAX_IDLE);
@@ -284,12 +292,12 @@ impl Snapshot {
 
     /// Whether an addressee may hold the order that `run` carried, and still has time to say so.
     pub fn expects_receipt(&self, fleet: &Fleet, to: Option<StationId>, run: Run) -> bool {
-        to.is_none_or(|to| self.last_heard(fleet, to) >= Some(run)) && self.age(run) <= AWAITED_RUNS
+        to.is_none_or(|to| self.last_heard(fleet, to) >= Some(run)) && self.is_recent(fleet, run)
     }
 
     /// Whether rover `id` entered the recent `run`, and has yet to say that it committed that.
     fn awaits(&self, fleet: &Fleet, id: StationId, run: Run) -> bool {
-        self.last_heard(fleet, id) == Some(run) && self.age(run) <= AWAITED_RUNS
+        self.last_heard(fleet, id) == Some(run) && self.is_recent(fleet, run)
     }
 
     /// Whether its run may carry this `letter`. Only an order to all is repeated while it has a dispatch.
@@ -381,7 +389,7 @@ impl Snapshot {
             if it.from == FORGOTTEN || it.is_withdrawal() {
                 return true;
             }
-            let (run, shown_by) = (Some(it.run), it.shown_by().min(after));
+            let (run, shown_by) = (Some(it.run), it.shown_by(fleet).min(after));
             // Only a later row shows the sender that a disk which it gets back is too old to know.
             // One that sleeps between runs is never an owner, and writes its row by a claim.
             let has_seen = |sender: Standing| {
@@ -406,7 +414,7 @@ impl Snapshot {
                     let sender = standing(it.from).filter(|_| it.stage == before);
                     let is_passed_on = sender.is_some_and(|it| it.committed() >= after);
                     passed_on.extend(is_passed_on.then_some((it.from, it.content)));
-                    !is_passed_on || self.age(it.run) <= AWAITED_RUNS
+                    !is_passed_on || self.is_recent(fleet, it.run)
                 }
                 _ => !is_known,
             }
@@ -414,7 +422,7 @@ impl Snapshot {
         let yields = |it: &Dispatch| {
             (
                 passed_on.contains(&(it.from, it.content)),
-                self.age(it.run) > AWAITED_RUNS,
+                !self.is_recent(fleet, it.run),
             )
         };
         make_room(&mut dispatches, fleet, self.run(), yields);
@@ -445,7 +453,7 @@ fn make_room(
     };
     // A sender that is retired may be taken back.
     forget(dispatches, |_, it| {
-        !fleet.is_rover(it.from) && now > Some(it.run + LEARNABLE_RUNS)
+        !fleet.is_rover(it.from) && now > Some(it.run + fleet.numbers_of(RunCount(LEARNABLE_RUNS)))
     });
 
     let mut oldest = places_of(dispatches, Dispatch::is_withdrawal);

@@ -282,7 +282,11 @@ fn adopted_runs(
     if let Some(followed) = base.page().filter(|_| !is_plain) {
         runs.extend([followed].into_iter().chain(head.page()));
         runs.dedup();
-    } else if runs.last().map(|it| it.run + LEARNABLE_RUNS) < base.run() {
+    } else if runs
+        .last()
+        .map(|it| it.run + fleet.numbers_of(crate::RunCount(LEARNABLE_RUNS)))
+        < base.run()
+    {
         runs.clear();
     }
     runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))

@@ -313,3 +313,17 @@ fn a_day_is_exact_only_if_the_runs_at_its_edges_are_known_and_a_backup_fills_the
         [(80, None, false), (82, Some(7), true)]
     );
 }
+
+#[test]
+fn a_number_that_the_fleet_rests_in_is_no_run_without_a_result() {
+    let camp = &mut Camp::new();
+    camp.commit(3, &[], 10);
+    let is_current = |camp: &mut Camp, rests| {
+        camp.console(5, 0, 0);
+        camp.view.status.as_mut().unwrap().rests = from_value(rests).unwrap();
+        let console = draw(&mut camp.view, &camp.setting, start(5));
+        console.attendance.unwrap().is_current
+    };
+    assert!(is_current(camp, json!([{"from": 0, "every": 3}])));
+    assert!(!is_current(camp, json!([])));
+}

@@ -168,7 +168,7 @@ impl Operator {
         let mut readers = parent.readers.clone();
         let role = |it: &Option<StationId>| it.map_or(Role::Retired, |id| roles[usize::from(id)]);
         readers.lease(number, &Vec::from_iter(leaves.iter().map(role)));
-        let fleet = fleet.with_table_history(history).resting(rest);
+        let fleet = fleet.with_table_history(history).resting(rest, &[]);
         let secret = insecure_secret(u64::from_le_bytes(self.secret.as_chunks().0[0]) ^ issued_ms);
         let keys = self.keys(&secret, &fleet);
         let enclosure = Enclosure {

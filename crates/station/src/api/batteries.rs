@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use quiet_mesh_client::{Battery, LOW_BATTERY};
-use quiet_mesh_core::{Run, StationId};
+use quiet_mesh_core::{Numbering, Run, StationId};
 
 use crate::daemon::State;
 
@@ -36,21 +36,23 @@ impl Batteries {
     pub fn exchange(&mut self, state: &mut State) {
         state.node.set_battery(self.own);
         if let Some(report) = state.node.status().last_run {
-            self.hear(report.run, report.batteries, report.relays_down.as_deref());
+            let down = report.relays_down.as_deref();
+            self.hear((report.run, state.node.numbering()), report.batteries, down);
         }
     }
 
     /// A relay that is up and has twice told no level has no gauge.
     fn hear(
         &mut self,
-        run: Run,
+        (run, numbering): (Run, &Numbering),
         levels: impl IntoIterator<Item = (StationId, u8)>,
         down: Option<&[StationId]>,
     ) {
         (self.heard).extend(levels.into_iter().map(|(id, percent)| (id, (percent, run))));
         if let Some(down) = down {
-            (self.heard)
-                .retain(|id, it| !Battery::was_due_again_in(it.1, run) || down.contains(id));
+            (self.heard).retain(|id, it| {
+                !Battery::was_due_again_in(it.1, run, numbering) || down.contains(id)
+            });
         }
     }
 
@@ -106,9 +108,9 @@ mod tests {
     #[test]
     fn a_level_is_forgotten_after_two_turns_with_none_unless_its_relay_is_down() {
         let mut batteries = Batteries::default();
-        batteries.hear(0, [(7, 10), (8, 10)], Some(&[]));
+        batteries.hear((0, &Numbering::default()), [(7, 10), (8, 10)], Some(&[]));
         let known = Vec::from_iter((1..=16).map(|run| {
-            batteries.hear(run, [], Some(&[8]));
+            batteries.hear((run, &Numbering::default()), [], Some(&[8]));
             Vec::from_iter(batteries.heard.keys().copied())
         }));
         assert_eq!(known[14..], [vec![7, 8], vec![8]]);

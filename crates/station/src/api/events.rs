@@ -23,6 +23,15 @@ pub(super) struct Cursor {
     is_asked_for: bool,
     /// While the clock has not proven the runs before `next`: how often the station had gone back.
     returns: Option<usize>,
+    /// A digest of the rests by which the bits count runs, if there were any. A station that catches up may find
+    /// that it had them wrong.
+    rests: Option<u32>,
+}
+
+fn digest_of_rests(numbering: &Numbering, before: Run) -> Option<u32> {
+    let rests = Vec::from_iter(numbering.rests.iter().filter(|it| it.from < before));
+    let digest = blake3::hash(&postcard::to_stdvec(&rests).expect("plain data"));
+    (!rests.is_empty()).then(|| u32::from_le_bytes(digest.as_bytes().as_chunks().0[0]))
 }
 
 /// One bit for each run that may yet be learned, from the lowest of the first word.
@@ -93,17 +102,19 @@ impl Cursor {
             unproven_from: None,
             is_asked_for: false,
             returns: None,
+            rests: None,
         };
-        cursor.note(&bearings);
+        cursor.note(&bearings, &records.numbering());
         cursor
     }
 
-    fn note(&mut self, bearings: &Bearings) {
+    fn note(&mut self, bearings: &Bearings, numbering: &Numbering) {
+        self.rests = digest_of_rests(numbering, self.next);
         self.returns = (self.next > bearings.proven_run + 1).then_some(bearings.returns);
     }
 
-    /// Returns to `next` from a wrong clock. The runs that went by meanwhile may yet be learned, and
-    /// the bits no longer say which those are, so every run is open that the station did not commit.
+    /// Returns to `next` from a wrong clock, or from wrong rests. The runs that went by meanwhile may yet be learned,
+    /// and the bits no longer say which those are, so every run is open that the station did not commit.
     fn go_back(&mut self, next: Run, records: &Records) -> Result<(), StoreError> {
         let numbering = records.numbering();
         let oldest = numbering.back(next, RunCount(WINDOW));
@@ -137,11 +148,15 @@ impl Cursor {
     /// The next report that is news, in one step of the cursor.
     fn step(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
         let bearings = records.bearings(self.next, self.returns);
-        if let Some(run) = bearings.back_to.filter(|_| !self.is_asked_for) {
+        // It is read first, so that a change from here on shows at the next step.
+        let numbering = records.numbering();
+        let is_recounted = digest_of_rests(&numbering, self.next) != self.rests;
+        let back_to = bearings.back_to.or(is_recounted.then_some(self.next));
+        if let Some(run) = back_to.filter(|_| !self.is_asked_for) {
             self.go_back(run, records)?;
         }
         let news = self.take_news(records)?;
-        self.note(&bearings);
+        self.note(&bearings, &numbering);
         Ok(news)
     }
 
@@ -190,7 +205,8 @@ impl Display for Cursor {
         }
         write!(f, "{}-{}", self.next, self.open)?;
         (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))?;
-        (self.returns).map_or(Ok(()), |count| write!(f, ".{count}"))
+        (self.returns).map_or(Ok(()), |count| write!(f, ".{count}"))?;
+        (self.rests).map_or(Ok(()), |digest| write!(f, "~{digest}"))
     }
 }
 
@@ -199,6 +215,8 @@ impl FromStr for Cursor {
 
     /// An event's id, or a run's number.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (front, rests) = text.split_once('~').unzip();
+        let text = front.unwrap_or(text);
         let (place, returns) = text.split_once('.').unzip();
         let mut parts = place.unwrap_or(text).splitn(3, '-');
         Ok(Cursor {
@@ -207,6 +225,7 @@ impl FromStr for Cursor {
             unproven_from: parts.next().map(str::parse).transpose()?,
             is_asked_for: !text.contains(['-', '.']),
             returns: returns.map(str::parse).transpose()?,
+            rests: rests.map(str::parse).transpose()?,
         })
     }
 }

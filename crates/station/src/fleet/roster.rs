@@ -237,7 +237,7 @@ impl Roster {
         let fleet = (self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?;
         Ok(fleet
             .with_table_history(self.table_history.clone())
-            .resting(self.rest))
+            .resting(self.rest, &[]))
     }
 
     /// All of it that bears on consensus.

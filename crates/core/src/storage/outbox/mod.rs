@@ -522,7 +522,7 @@ impl Outbox {
                 self.owed.add(next_run, receipt);
             }
         }
-        self.log.age(next_run);
+        self.log.age(sender.fleet, next_run);
     }
 
     /// Notes that the runs up to this one may have carried its orders unseen. Returns whether that is news.
@@ -787,7 +787,8 @@ impl Open {
             // It may be back for just one run, or too late for the next.
             (Some(heard), Some(_)) => {
                 let cannot_wait = heard? >= self.taken || self.letter.last_run().is_some();
-                (cannot_wait && run <= heard? + AWAITED_RUNS).then_some(run + 1)
+                (cannot_wait && run <= heard? + sender.fleet.numbers_of(AWAITED_RUNS))
+                    .then_some(run + 1)
             }
         }
     }

@@ -9,7 +9,7 @@ use super::withdrawals::Withdrawals;
 use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
-use crate::{Decision, LEARNABLE_RUNS, Record, Run, Store, StoreError};
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Record, Run, RunCount, Store, StoreError};
 
 /// The value of [`Record::OrderLog`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,8 +65,9 @@ impl OrderLog {
     }
 
     /// Forgets the broadcasts that `run` could not carry, or whose results nobody learns any more.
-    pub fn age(&mut self, run: Run) {
-        (self.broadcasts).retain(|it| !it.letter.is_past(run) && run <= it.run + LEARNABLE_RUNS);
+    pub fn age(&mut self, fleet: &Fleet, run: Run) {
+        let learnable = fleet.numbers_of(RunCount(LEARNABLE_RUNS));
+        (self.broadcasts).retain(|it| !it.letter.is_past(run) && run <= it.run + learnable);
     }
 }
 

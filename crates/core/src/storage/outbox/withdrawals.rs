@@ -5,7 +5,6 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::Snapshot;
-use crate::snapshot::dispatches::AWAITED_RUNS;
 use crate::snapshot::orders::{Content, Letter};
 use crate::{Fleet, Run, StationId};
 
@@ -66,7 +65,7 @@ impl Withdrawals {
                 *chances = chances.saturating_add((heard == snapshot.run()).into());
                 let may_hold =
                     (it.may_have_gone || Some(it.given) <= missed) && heard >= Some(it.given);
-                if !may_hold || *chances >= CHANCES || snapshot.age(*run) > AWAITED_RUNS {
+                if !may_hold || *chances >= CHANCES || !snapshot.is_recent(fleet, *run) {
                     due.push(it.content);
                 }
             }

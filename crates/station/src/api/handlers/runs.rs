@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use quiet_mesh_client::RunStatus;
-use quiet_mesh_core::{Refusal, Run, RunCount};
+use quiet_mesh_core::{Refusal, Run};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Handlers};
@@ -60,7 +60,7 @@ impl Handlers {
             }
             WhichRun::Latest => state
                 .last_run
-                .map(|last| state.node.numbering().back(last + 1, RunCount(1)))
+                .map(|last| state.node.numbering().last_up_to(last))
                 .ok_or_else(|| Cause::NoRunYet.because("the station has seen no run end yet")),
             WhichRun::Next if is_current => Ok((state.last_run.map_or(0, |run| run + 1))
                 .next_multiple_of(state.identity.fleet.rest())),

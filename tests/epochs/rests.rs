@@ -1,0 +1,95 @@
+//! A fleet with a longer period plays only some numbers, and every count of runs must know which.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quiet_mesh_client::NewOrder;
+use quiet_mesh_testing::wait_until;
+
+use crate::fleet::Fleet;
+
+const AWAY: usize = 5;
+
+impl Fleet {
+    /// Hands a change in after run `last`, and returns the number after which it is in force.
+    fn put_in_force(&self, line: &str, last: u64) -> u64 {
+        let epoch = self.change(line)["epoch"].take();
+        self.play_until(last + 1..last + 200, |_| self.status(0)["epoch"] == epoch)
+    }
+
+    fn play_every(&self, every: u64, last: u64) -> u64 {
+        self.change_scenario(|it| it.class.period_s = 600 * every);
+        self.put_in_force("apply fleet mesh", last)
+    }
+
+    /// Plays so many runs after the number `last`, and returns them.
+    fn play_runs(&self, every: u64, last: u64, count: u64) -> Vec<u64> {
+        let runs = Vec::from_iter((1..=count).map(|nth| (last / every + nth) * every));
+        runs.iter().for_each(|&run| self.play_through(run));
+        runs
+    }
+
+    fn has_result(&self, id: usize, run: u64) -> bool {
+        self.client(id).run(run).unwrap().decision().is_some()
+    }
+}
+
+#[test]
+fn a_rover_that_is_away_as_a_rest_ends_learns_and_streams_every_run() {
+    let fleet = Fleet::huddled();
+    let last = fleet.play_every(4, 0);
+    let last = fleet.play_runs(4, last, 3)[2];
+    let mut stream = fleet.client(AWAY).run_events(&last.to_string()).unwrap();
+    fleet.run(&format!("steer air cut {AWAY}"));
+    let last = fleet.play_every(1, last);
+    let missed = fleet.play_runs(1, last, 10);
+    let last = fleet.put_in_force("rename fleet 1 Ada", missed[9]);
+    let mut told = BTreeSet::new();
+    let mut read = || {
+        while let Some(report) = stream.next(Duration::from_millis(50)).unwrap() {
+            told.extend(report.decision().map(|_| report.run));
+        }
+        missed.iter().all(|it| told.contains(it))
+    };
+    assert!(!read());
+
+    let export = fleet.run(&format!(
+        "result fleet/station-{AWAY} fleet/station-0 --all --csv"
+    ));
+    for run in &missed {
+        assert!(
+            export.contains(&format!("\n0,{run},committed")),
+            "{run}: {export}"
+        );
+    }
+    fleet.run("steer air heal");
+    fleet.play_until(last + 1..last + 60, |_| {
+        missed.iter().all(|&it| fleet.has_result(AWAY, it))
+    });
+    wait_until(read);
+}
+
+#[test]
+fn an_addressee_gets_its_runs_to_confirm_an_order_however_long_the_period() {
+    let mut fleet = Fleet::unprovisioned_huddle();
+    fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "orders".into()]);
+    fleet.run("provision mesh --out fleet --unfenced");
+    fleet.count_each();
+    let last = fleet.play_every(16, 0);
+    let last = fleet.play_runs(16, last, 2)[1];
+    let order = NewOrder {
+        last_run: Some(last + 16),
+        ..NewOrder::new("Go east", Some(AWAY as u16))
+    };
+    let id = fleet.client(0).order(&order).unwrap().id;
+    fleet.play_through(last + 16);
+    assert_eq!(
+        fleet.result(AWAY, last + 16)["orders"][0]["text"],
+        "Go east"
+    );
+    fleet.stations.remove(&AWAY);
+    let runs = fleet.play_runs(16, last + 16, 5);
+    fleet.result(0, runs[4]);
+    let report = fleet.client(0).wait_for_order(id, Duration::ZERO).unwrap();
+    assert_eq!(serde_json::json!(report)["status"], "carried");
+}
