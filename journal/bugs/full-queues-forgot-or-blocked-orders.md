@@ -8,7 +8,7 @@
 | "Do not cross" was listed before "Cross the river" | Places were cut to 1,023, and a start began at 512 | Places have 16 bits, and an order that can have none of its own is refused |
 | 65 orders to a rover that was off held up an urgent one to another | The gateway had one lane for all orders | A `busy` holds up only that addressee and urgency. Urgent orders also have room of their own among the gateway's 10,000 requests |
 
-**A wrong guess.** A wider place seemed to need a byte more for each order on the air. It does not: the room allows two bytes for a text's length, a text under 128 bytes needs one, and a bundle has few longer ones. A test tries every length.
+**A wrong guess.** A wider place seemed to need a byte more for each order on the air. It does not: the room allows for a bundle of empty texts, so any text of a few bytes leaves that byte over. A second guess, that no text needed any charge, was wrong for two empty ones. A letter with a long place now counts as four bytes at least, and a test tries every length.
 
 **What lanes broke.** An order that waits at the gateway gets its place when the station takes it. So it would be listed after an urgent countermand that passed it in the same period. No number lies between two places, so the gateway refuses it as `overtaken`.
 

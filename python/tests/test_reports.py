@@ -7,11 +7,12 @@ import random
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import HOST, OWN, PORT, Camp, Subscriber, known_issue, until
+from conftest import HOST, OWN, PORT, PROGRAM, Camp, Subscriber, known_issue, until
 from quiet_mesh import Refused, Station
 from test_broker import proxy
 
@@ -21,6 +22,10 @@ KEYED = f"--mqtt {HOST}:{PORT} --camp-key fleet/camp-key"
 
 @pytest.fixture
 def fenced(site: Camp) -> Camp:
+    return start_fenced(site)
+
+
+def start_fenced(site: Camp) -> Camp:
     """Five rovers with reports, and a broker."""
     rows = "".join(f"<b>R{it},36.1,-112.10{it}\n" for it in range(5))
     Path("rovers.csv").write_text(f"name,lat,lon\n{rows}")
@@ -218,3 +223,136 @@ def test_an_urgent_message_is_an_alarm_until_it_is_cleared(camp: Camp) -> None:
         assert f"_urgent_messages {count}" in camp.get(f"{url}metrics")
         crew.send("order", json.dumps({"clear": message["id"]}))
         until(lambda: crew.texts(f"{OWN}/urgent")[-1] == "[]")
+
+
+def urgent(camp: Camp, url: str) -> list[str]:
+    return sorted(it["text"] for it in json.loads(camp.get(f"{url}console.json"))["urgent"])
+
+
+def test_a_restored_camp_shows_the_messages_that_nobody_has_cleared(camp: Camp) -> None:
+    url = camp.gateway("")
+    for rover, text in (2, "cleared"), (3, "stands"), (0, "own"):
+        camp.run(f"order fleet/station-{rover} {text} --urgent --to 1 --key alarm-1")
+    until(lambda: camp.play() and urgent(camp, url) == ["cleared", "stands"])
+    messages = json.loads(camp.get(f"{url}console.json"))["urgent"]
+    [id] = (it["id"] for it in messages if it["text"] == "cleared")
+    camp.get(f'{url}orders --json {{"clear":"{id}"}}')
+
+    def is_backed_up() -> bool:
+        camp.run(f"backup {ROVER} backup")
+        saved = camp.run("rovers backup", code=None)
+        return saved.count("URGENT") == 1 and "stands" in saved
+
+    until(is_backed_up)
+    camp.kill("gateway", "0", "1", "2", "3")
+    shutil.rmtree(f"{ROVER}/gateway")
+    camp.run(f"restore {ROVER} backup")
+    assert urgent(camp, camp.gateway("")) == ["stands"]
+
+
+def test_a_second_gateway_repeats_no_record_after_the_broker_has_forgotten(fenced: Camp) -> None:
+    camp, crew = fenced, fenced.subscribe()
+    camp.gateway(KEYED)
+    assert [publish(camp, crew, it) for it in "abc"][-1] == list("abc")
+    camp.kill("broker")
+    crew = camp.broker().subscribe()
+    until(lambda: crew.texts("records-turn/0/2"))
+    camp.kill("gateway", "0")
+    camp.start("second", f"gateway fleet/station-1 --listen {HOST}:0 {KEYED}")
+    assert publish(camp, crew, "d") == ["d"]
+
+
+def test_a_report_has_the_fix_of_its_own_run_and_a_record_that_of_its_filing(fenced: Camp) -> None:
+    camp, rover = fenced, Station("fleet/station-2")
+    camp.gateway(KEYED)
+
+    def go(lat: float) -> None:
+        rover.report(lat=lat, lon=-112.102, battery=80.0)
+        until(lambda: camp.play() and rovers(camp).get(2, {}).get("position", {}).get("lat") == lat)
+
+    go(36.1001)
+    rover.record(bytes(2000), key="core", wait=False)
+    go(36.1002)
+    until(lambda: camp.play() and rover.record_fate("core") == "delivered")
+    [line] = csv.DictReader(camp.run(f"export {ROVER} --by record").splitlines())
+    assert line["lat"] == "36.1001"
+    # A rover that is on for one run has no earlier fix. A virtual clock may outrun its report.
+    camp.kill("3")
+    camp.run("steer air move 3 -- -250 10")
+
+    def visit() -> bool:
+        camp.stations(3)
+        camp.play()
+        camp.kill("3")
+        return bool(rovers(camp)[3]["position"]["x_m"] == -250)
+
+    until(visit)
+
+
+def test_a_secret_s_file_may_have_a_mark_and_spaces(camp: Camp) -> None:
+    Path("secret").write_text(f"\ufeff{'x' * 16} \r\n")
+    url = camp.gateway("--secret-file secret")
+    assert "quiet_mesh" in camp.get(f"{url}metrics --oauth2-bearer {'x' * 16}")
+
+
+def test_the_camp_and_the_queues_that_0_15_0_wrote_open_whole(site: Camp) -> None:
+    """make_camp_0_15_0.py says what they hold."""
+    shutil.copy(Path(__file__).with_name("camp-0.15.0.tar.xz"), "camp.tar.xz")
+    site.run("-xf camp.tar.xz", "tar")
+    site.last_run, old_backup = int(Path("last-run").read_text()), Path("backup").read_bytes()
+    site.start("air", "channel mesh --dir air --hold --clock virtual")
+    site.stations(*range(len(list(Path("fleet").glob("station-*")))))
+    crew = site.broker().subscribe()
+    retained = Path("retained").read_text()
+    crew.client.publish("quiet-mesh/rover/2/record", retained, 1, True).wait_for_publish(150)
+    url = site.gateway(KEYED)
+    assert urgent(site, url) == ["stands"]
+    assert publish(site, crew, "new") == ["b", "unpublished", "waiting", "new"]
+    until(lambda: site.play() and urgent(site, url) == ["stands", "waiting"])
+    for key, fate in ("withdrawn", "withdrawn"), ("stands", "delivered"):
+        body = {"text": key, "key": key} | ({"urgent": True} if key == "stands" else {"to": 1})
+        assert Station("fleet/station-3").call("/v1/orders", body)["status"] == fate
+    site.run("restore fleet/station-1 backup")
+    for history in "backup", "fleet/station-1":
+        lines = csv.DictReader(site.run(f"export {history} --by record").splitlines())
+        assert [it["name"] + it["key"] for it in lines] == ["<b>R2a", "<b>R2b", "<b>R2unpublished"]
+        assert "stands" in site.run(f"rovers {history}")
+    assert Path("backup").read_bytes() == old_backup
+    site.run(f"backup {ROVER} backup")
+    assert site.run("export backup --by record").count("\n") == 5
+
+
+def test_what_a_client_has_posted_ages_whatever_the_clock_does(fenced: Camp) -> None:
+    camp, rover = fenced, Station("fleet/station-2")
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    settings = f"LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE=clock FAKETIME_NO_CACHE=1"
+    settings += " FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1"
+
+    def set_clock(offset: str) -> None:
+        Path("offset").write_text(offset)
+        Path("offset").rename("clock")
+
+    def last_report() -> Any:
+        camp.play()
+        it = rovers(camp).get(2, {})
+        return it if it.get("position", {}).get("lat") == 36.2 else None
+
+    set_clock("+9h")
+    camp.kill("2")
+    camp.start("2", f"{settings} {PROGRAM} station fleet/station-2 --channel air", "env")
+    camp.stations()
+    camp.gateway(KEYED)
+    rover.report(lat=36.2, lon=-112.102, battery=80)
+    assert until(last_report)["report"]["battery"]["percent"] == 80
+    set_clock("+0")
+
+    def age_s(it: Any) -> float:
+        reported, fixed = (
+            datetime.fromisoformat(it[part]["at"]) for part in ("report", "position")
+        )
+        return (reported - fixed).total_seconds()
+
+    first = age_s(until(last_report))
+    until(lambda: age_s(until(last_report)) > first + 1)
+    set_clock("+11h")
+    until(lambda: (it := until(last_report)["report"])["battery"]["run"] < it["run"])

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quiet_mesh_client::{NewCondition, RecordFate};
 use quiet_mesh_core::reports::{Acknowledgement, Assembler, CampKey, Condition, Position};
+use quiet_mesh_testing::wait_until;
 
 use crate::common::json;
 use crate::field::in_the_field;
@@ -144,12 +145,17 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
         .flatten()
         .flat_map(|it| it.file_name().into_string().unwrap().parse::<u64>());
     let place = places.max().unwrap() - 1;
-    fs::remove_file(
-        fleet
-            .dir()
-            .join(format!("fleet/station-2/identity/records/{place}")),
-    )
-    .unwrap();
+    // Each copy is mended from the other, so they can go in turn.
+    let file = |copy| format!("fleet/station-2/{copy}/records/{place}");
+    for copy in ["identity", "state"] {
+        fs::remove_file(fleet.dir().join(file(copy))).unwrap();
+        fleet.restart(2);
+        assert!(!fleet.alarms(2).contains("identity/records"));
+        wait_until(|| fleet.has(&file(copy)));
+    }
+    for copy in ["identity", "state"] {
+        fs::remove_file(fleet.dir().join(file(copy))).unwrap();
+    }
     [2, 3].into_iter().for_each(|id| fleet.restart(id));
     assert_eq!(
         [2, 3].map(|id| fleet.alarms(id).contains("identity/records")),
@@ -161,6 +167,12 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
             .names()
             .any(|it| it == "lost-records")
     });
+
+    fleet.stations.remove(&3);
+    fleet.erase("fleet/station-3/state/records");
+    fleet.erase("fleet/station-3/identity/records");
+    fleet.start_station(3);
+    assert!(fleet.alarms(3).contains("identity/records"));
 
     let key = fs::read(fleet.dir().join("fleet/camp-key")).unwrap();
     let files = std::process::Command::new("tar")

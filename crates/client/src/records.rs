@@ -67,6 +67,9 @@ pub struct Windows {
     pub camp: [u8; 32],
     /// The oldest first.
     pub windows: Vec<Window>,
+    /// The run of the last window that the station has had no room to keep, since it started.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped: Option<Run>,
 }
 
 /// One run's.

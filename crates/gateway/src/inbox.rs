@@ -1,11 +1,12 @@
 //! The messages that have come for base camp. An urgent one stays until someone clears it.
 //!
-//! They are read from the archive, so a history that is damaged hides none.
+//! They are the union of the archive's and the history's, so a damaged history hides none, and a backup has all.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use anyhow::Result;
 use quiet_mesh_client::{CarriedOrder, RunReport, Timestamp};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::history::Moment;
@@ -14,9 +15,12 @@ use crate::store::Store;
 const LISTED: usize = 20;
 
 /// The names in the store of the urgent messages that have been cleared.
-const CLEARED: &str = "cleared/";
+const CLEARED: &str = "clearing/";
 
-#[derive(Clone)]
+/// The same up to 0.15.0, under an id that later messages with the same key and text had too.
+const OLD_CLEARED: &str = "cleared/";
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Received {
     /// The same in each run that carries it, and at each gateway.
     pub id: String,
@@ -34,49 +38,93 @@ pub(crate) struct Inbox {
     pub latest: VecDeque<Received>,
 }
 
+fn id_of(identity: Value) -> String {
+    format!(
+        "{:.16}",
+        blake3::hash(identity.to_string().as_bytes()).to_hex()
+    )
+}
+
+impl Received {
+    /// Those of other rovers that are urgent, or for the rover that made the `report`.
+    pub fn all_in(report: &RunReport) -> impl Iterator<Item = Received> {
+        let orders = report
+            .urgent()
+            .chain(report.inbox().filter(|it| !it.urgent));
+        orders
+            .filter(|it| it.from != report.station)
+            .map(|order| Received {
+                id: id_of(json!(order.identity())),
+                order,
+                heard: Moment::of(report),
+            })
+    }
+}
+
 impl Inbox {
     pub fn load(store: &Store) -> Result<Self> {
-        let cleared = store
-            .under::<(String, Timestamp)>(CLEARED)?
-            .into_iter()
-            .collect();
+        let cleared = store.under::<(String, Timestamp)>(CLEARED)?;
         Ok(Inbox {
-            cleared,
+            cleared: cleared.into_iter().collect(),
             ..Inbox::default()
         })
     }
 
-    /// Returns whether the `report` has a new urgent message.
-    pub fn take(&mut self, report: &RunReport) -> bool {
-        let (before, is_for_camp) = (self.urgent.len(), |it: &CarriedOrder| {
-            it.from != report.station
-        });
-        for order in report.urgent().chain(report.inbox().filter(is_for_camp)) {
-            let identity = json!([order.from, order.id, order.to, order.text]).to_string();
-            let id = format!("{:.16}", blake3::hash(identity.as_bytes()).to_hex());
-            if self.seen.insert(id.clone()) {
-                let message = Received {
-                    id,
-                    order,
-                    heard: Moment::of(report),
-                };
-                if message.order.urgent && !self.cleared.contains_key(&message.id) {
-                    self.urgent.push_front(message.clone());
-                }
-                self.latest.push_front(message);
-                self.latest.truncate(LISTED);
-            }
+    /// Gives each clearing of an earlier release to the first message with its id, which is the one that was shown.
+    pub fn convert_clearings(&mut self, store: &Store) -> Result<()> {
+        for (old_id, at) in store.under::<(String, Timestamp)>(OLD_CLEARED)? {
+            let is_it =
+                |it: &CarriedOrder| id_of(json!([it.from, it.id, it.to, it.text])) == old_id;
+            let id = self
+                .urgent
+                .iter()
+                .rfind(|it| is_it(&it.order))
+                .map(|it| it.id.clone());
+            let new = id
+                .iter()
+                .map(|id| (format!("{CLEARED}{id}"), json!([id, at])));
+            store.change(new.chain([(format!("{OLD_CLEARED}{old_id}"), Value::Null)]))?;
+            self.add([], id.map(|id| (id, at)));
         }
-        self.urgent.len() > before
+        Ok(())
+    }
+
+    /// Takes `messages` and `clearings` that it may have already. Returns whether the urgent ones have changed.
+    pub fn add(
+        &mut self,
+        messages: impl IntoIterator<Item = Received>,
+        clearings: impl IntoIterator<Item = (String, Timestamp)>,
+    ) -> bool {
+        for (id, at) in clearings {
+            self.cleared.entry(id).or_insert(at);
+        }
+        let before = self.urgent.len();
+        self.urgent.retain(|it| !self.cleared.contains_key(&it.id));
+        let mut has_changed = self.urgent.len() < before;
+        for message in messages
+            .into_iter()
+            .filter(|it| self.seen.insert(it.id.clone()))
+        {
+            let insert = |list: &mut VecDeque<Received>| {
+                let place = list.partition_point(|it| it.heard.run > message.heard.run);
+                list.insert(place, message.clone());
+            };
+            if message.order.urgent && !self.cleared.contains_key(&message.id) {
+                insert(&mut self.urgent);
+                has_changed = true;
+            }
+            insert(&mut self.latest);
+            self.latest.truncate(LISTED);
+        }
+        has_changed
     }
 
     /// Returns whether it has ever had an urgent message with this `id`.
     pub fn clear(&mut self, id: &str, store: &Store) -> Result<bool> {
-        if let Some(place) = self.urgent.iter().position(|it| it.id == id) {
+        if self.urgent.iter().any(|it| it.id == id) {
             let now = Timestamp::now();
             store.set(&format!("{CLEARED}{id}"), &(id, now))?;
-            self.cleared.insert(id.to_owned(), now);
-            self.urgent.remove(place);
+            self.add([], [(id.to_owned(), now)]);
         }
         Ok(self.cleared.contains_key(id))
     }

@@ -135,8 +135,12 @@ impl<'a> Link<'a> {
 
     /// Subscribes at QoS 1, and returns once the broker has granted or refused each.
     pub fn subscribe_if_allowed(&mut self, topics: &[String]) -> Result<()> {
+        self.try_subscribing(topics, QoS::AtLeastOnce)
+    }
+
+    pub fn try_subscribing(&mut self, topics: &[String], qos: QoS) -> Result<()> {
         self.subscribing.extend(topics.iter().map(|_| None));
-        (topics.iter()).for_each(|it| self.wire.subscribe(it, QoS::AtLeastOnce));
+        (topics.iter()).for_each(|it| self.wire.subscribe(it, qos));
         self.await_subscriptions()
     }
 

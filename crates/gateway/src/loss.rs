@@ -20,6 +20,7 @@ pub(crate) enum Loss {
     State,
     Access,
     Records,
+    Reports,
 }
 
 /// When each was last seen.
@@ -53,6 +54,11 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
         Loss::Records => {
             return format!(
                 "at {at} the history lacked records that another history had saved: `restore` a backup of that. This alarm lasts a day even so"
+            );
+        }
+        Loss::Reports => {
+            return format!(
+                "before {at} the gateway was away for longer than its rover keeps reports, so the history lacks some positions, batteries and alarms. No record is lost by that"
             );
         }
         Loss::Queue => {

@@ -2,22 +2,21 @@
 //!
 //! It is a part of its own, so a history that is damaged or slow holds up no input and no result.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use quiet_mesh_client::Timestamp;
+use quiet_mesh_client::{RosterEntry, Timestamp};
 use quiet_mesh_private::create_private;
 
 use crate::console::{self, Console};
-use crate::history::{History, Reports, Summary};
+use crate::history::{CURSOR, History, Reports, Summary};
 use crate::view::Part;
 use crate::{Gateway, archive};
-
-/// The note of how far the history has the archive.
-const CURSOR: &str = "cursor";
 
 /// The most reports that are in memory at a time.
 const BATCH: usize = 1024;
@@ -30,10 +29,16 @@ pub(crate) struct Recorder {
 }
 
 struct Open {
+    /// While one connection stays, no other has to lock the file to open or close it.
     history: History,
+    /// The file's inode, and the history's birth.
+    identity: (u64, Option<String>),
     /// The history's edition that the view has the summary of.
-    summarised: Option<i64>,
+    summarised: Option<Option<String>>,
     saved: Option<Console>,
+    /// What the history is known to have.
+    roster: Option<(u32, Vec<RosterEntry>)>,
+    clearings: BTreeMap<String, Timestamp>,
     /// Each rover's last reports, and how far into the history they go.
     reports: (Reports, i64),
 }
@@ -47,7 +52,8 @@ impl Recorder {
             self.show(&console, &console::latest_beside(&gateway.history))?;
             if let Some(mut open) = self.open.take() {
                 if open.saved.as_ref() != Some(&console) {
-                    open.history.set_note(console::NOTE, &console)?;
+                    let history = &open.history;
+                    history.write_aside(|| history.set_note(console::NOTE, &console))?;
                     open.saved = Some(console);
                 }
                 self.open = Some(open);
@@ -71,24 +77,45 @@ impl Recorder {
     }
 
     fn catch_up(&mut self, gateway: &Gateway) -> Result<()> {
-        let mut open = match self.open.take().filter(|_| gateway.history.exists()) {
-            Some(open) => open,
-            None => Open {
-                history: History::create(&gateway.history)?,
-                summarised: None,
-                saved: None,
-                reports: Default::default(),
-            },
-        };
+        let inode = || gateway.history.metadata().map(|it| it.ino());
+        let last = self
+            .open
+            .take()
+            .filter(|it| inode().ok() == Some(it.identity.0));
+        // A new connection has no page of a file that has been written over.
+        let history = History::create(&gateway.history)?;
         if let Some((fleet, _)) = gateway.rover()? {
-            open.history.claim(&fleet)?;
+            history.claim(&fleet)?;
         }
-        let (has_news, edition) = (record(&open.history, gateway)?, open.history.edition()?);
-        if open.summarised.replace(edition) != Some(edition) || has_news {
+        let identity = (inode()?, history.birth()?);
+        let mut open = match last.filter(|it| it.identity == identity) {
+            Some(last) => Open { history, ..last },
+            None => {
+                history.write_aside(|| history.set_zone(&gateway.setting.zone))?;
+                Open {
+                    clearings: history.clearings()?,
+                    history,
+                    identity,
+                    summarised: None,
+                    saved: None,
+                    roster: None,
+                    reports: Default::default(),
+                }
+            }
+        };
+        record(&open.history, gateway)?;
+        open.record_camp(gateway)?;
+        let edition = open.history.edition()?;
+        if open.summarised.replace(edition.clone()) != Some(edition) {
             let summary = Summary::load(&open.history, &gateway.setting.zone)?;
             (open.history).update(&mut open.reports.0, &mut open.reports.1)?;
+            let messages = open.history.messages()?;
+            open.clearings = open.history.clearings()?;
             let mut view = gateway.view();
+            let alarms = view.alarms();
             (view.summary, view.reports) = (summary, open.reports.0.clone());
+            let has_changed = view.inbox.add(messages, open.clearings.clone());
+            view.edition += u64::from(has_changed || view.alarms() != alarms);
             view.history_edition += 1;
         }
         self.open = Some(open);
@@ -96,17 +123,46 @@ impl Recorder {
     }
 }
 
-/// Returns whether there was anything new.
-fn record(history: &History, gateway: &Gateway) -> Result<bool> {
+impl Open {
+    /// Saves the roster and the clearings, if they have changed.
+    fn record_camp(&mut self, gateway: &Gateway) -> Result<()> {
+        let view = gateway.view();
+        let roster = (view.status.as_ref()).map(|it| (it.epoch, view.roster.clone()));
+        let mut cleared = view.inbox.cleared.clone();
+        drop(view);
+        cleared.retain(|id, _| !self.clearings.contains_key(id));
+        if roster != self.roster || !cleared.is_empty() {
+            let history = &self.history;
+            history.write(|| {
+                for (epoch, entries) in roster.iter() {
+                    entries
+                        .iter()
+                        .try_for_each(|it| history.add_station(*epoch, it))?;
+                }
+                cleared
+                    .iter()
+                    .try_for_each(|(id, &at)| history.add_clearing(id, at))
+            })?;
+            self.roster = roster;
+        }
+        Ok(())
+    }
+}
+
+fn record(history: &History, gateway: &Gateway) -> Result<()> {
     let store = &gateway.store;
     let mut next = archive::place(store, history.note(CURSOR)?.unwrap_or_default())?;
-    let rows = gateway.view().unrecorded_rows.clone();
-    if rows.is_empty() && next == archive::end(store)?.0 {
-        return Ok(false);
+    // In this order, the rows are no older than the last report.
+    let (end, rows) = (
+        archive::end(store)?.0,
+        gateway.view().unrecorded_rows.clone(),
+    );
+    if rows.is_empty() && next == end {
+        return Ok(());
     }
     history.write(|| {
         rows.iter().try_for_each(|it| history.add_rows(it))?;
-        while let reports @ [.., last] = &archive::read(store, next, BATCH)?[..] {
+        while let reports @ [.., last] = &archive::read(store, next, BATCH.min(end - next))?[..] {
             reports.iter().try_for_each(|it| history.add_report(it))?;
             next += reports.len();
             history.set_note(CURSOR, &archive::cursor(next, last))?;
@@ -115,5 +171,5 @@ fn record(history: &History, gateway: &Gateway) -> Result<bool> {
     })?;
     let recorded = rows.last().map(|it| it.run);
     (gateway.view().unrecorded_rows).retain(|it| Some(it.run) > recorded);
-    Ok(true)
+    Ok(())
 }

@@ -14,10 +14,10 @@ use crate::view::Part;
 
 const WAIT: Duration = Duration::from_secs(2);
 
-/// Goes on until the station or the history fails. It begins with all that the station keeps, since a window
-/// can be taken twice.
+/// Goes on until the station or the history fails. It begins with all that the station keeps, since the
+/// history may have been put back.
 pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
-    let (mut from, mut wait) = (0, Duration::ZERO);
+    let (mut from, mut wait, mut window_before) = (0, Duration::ZERO, 0);
     // A change of the fleet that puts the key out of date must not end the census at base camp too.
     let useless = |why: &'static str| match gateway.view().has_opened_reports {
         true => anyhow!(why),
@@ -39,18 +39,35 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
         }
         gateway.view().has_opened_reports = true;
         for window in heard.windows {
+            from = window.run + 1;
             // It may have been moved away or put back since the last.
             let history = History::create(&gateway.history)?;
             history.claim(&status.fleet)?;
+            if let Some(run) = heard.dropped.filter(|&it| it >= window_before)
+                && !history.has_window(status.station, run)?
+            {
+                gateway.note_loss(Loss::Reports)?;
+            }
+            window_before = window.run;
+            // Only the last answers are sent.
+            if Some(window.run) < status.last_run
+                && history.has_window(status.station, window.run)?
+            {
+                continue;
+            }
             let reports = Vec::from_iter(window.reports.iter().filter_map(|it| key.open(it)));
             let (answers, gaps) = history.add_window(status.station, window.run, &reports)?;
             let nonce = uuid::Uuid::new_v4().as_u128() as u32;
-            let acknowledgement = Acknowledgement::new(key, (window.run, nonce), answers);
+            let acknowledgement = Acknowledgement::after_backup(
+                key,
+                (window.run, nonce),
+                history.backed_up()?,
+                answers,
+            );
             gateway.station.acknowledge(&acknowledgement)?;
             if !gaps.is_empty() {
                 gateway.note_loss(Loss::Records)?;
             }
-            from = window.run + 1;
         }
         gateway.view().report(Part::Reports, None);
         wait = WAIT;

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::history::{Reports, Summary};
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Received};
 use crate::loss::{LOSSES, Losses};
 use crate::senders::{SENDERS, Senders};
 use crate::store::Store;
@@ -106,6 +106,7 @@ impl View {
             let reports = archive::read(store, from, BATCH)?;
             reports.iter().for_each(|it| view.note(it));
         }
+        view.inbox.convert_clearings(store)?;
         Ok(view)
     }
 
@@ -159,7 +160,20 @@ impl View {
     fn troubles(&self) -> Vec<String> {
         let of_station = self.status.iter().flat_map(|it| &it.alarms);
         let lasting = self.parts.values().flatten().chain(of_station).cloned();
+        let clock = self.summary.timeline.is_clock_behind().then(|| {
+            "the clock of base camp's computer is behind the date of earlier runs, so today's samples have no true day: set it".to_owned()
+        });
+        let reported = |name| {
+            self.reports
+                .iter()
+                .filter(move |it| it.1.alarms.names().any(|it| it == name))
+        };
+        let backup = reported("needs-backup").next().map(|_| {
+            "rovers will soon forget records that only this history has: run `quiet-mesh backup` to another disk".to_owned()
+        });
         (lasting
+            .chain(clock)
+            .chain(backup)
             .chain(self.losses.alarms())
             .chain(self.senders.alarms()))
         .collect()
@@ -174,7 +188,7 @@ impl View {
     }
 
     fn note(&mut self, report: &RunReport) {
-        self.edition += u64::from(self.inbox.take(report));
+        self.edition += u64::from(self.inbox.add(Received::all_in(report), []));
         match report.status {
             _ if report.decision().is_some() => self.aborted.retain(|&it| it > report.run),
             RunStatus::Aborted => _ = self.aborted.insert(report.run),
@@ -335,6 +349,9 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
         }
         has_news = !reports.is_empty();
         if has_news {
+            // Rows show their run's season, so the history gets them no later than its report.
+            let rows = station.rows();
+            (rows.into_iter().flatten()).for_each(|it| gateway.view().take_rows(it));
             archive::append(store, &reports, events.cursor())?;
             reports.iter().for_each(|it| gateway.view().note(it));
         }

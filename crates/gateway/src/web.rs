@@ -57,7 +57,9 @@ fn plain(status: u16, text: &str) -> Answer {
 }
 
 fn read_secret(file: &Path) -> Result<blake3::Hash> {
+    // HTTP drops the spaces around a header's value.
     let secret = options::secret(file)?;
+    let secret = secret.trim();
     ensure!(
         secret.len() >= MIN_SECRET_BYTES && !secret.contains('\n'),
         "the secret must be one line of at least {MIN_SECRET_BYTES} bytes, as from `openssl rand -hex 16`"
@@ -283,10 +285,13 @@ async fn order(
 fn offered_secret(authorization: &str) -> Option<blake3::Hash> {
     let (scheme, value) = authorization.split_once(' ')?;
     match &*scheme.to_ascii_lowercase() {
-        "bearer" => Some(blake3::hash(value.as_bytes())),
+        "bearer" => Some(blake3::hash(value.as_bytes().trim_ascii())),
         "basic" => {
             let login = BASE64_STANDARD.decode(value).ok()?;
-            login.splitn(2, |&it| it == b':').nth(1).map(blake3::hash)
+            login
+                .splitn(2, |&it| it == b':')
+                .nth(1)
+                .map(|it| blake3::hash(it.trim_ascii()))
         }
         _ => None,
     }

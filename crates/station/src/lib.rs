@@ -15,6 +15,7 @@ mod folder;
 mod machine;
 mod medium;
 mod store;
+mod uptime;
 
 pub use api::{StoppedLog, read_history};
 pub use binding::bind_to_this_machine;

@@ -1,6 +1,6 @@
 //! `quiet-mesh export`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use quiet_mesh_client::{StationId, Timestamp};
-use quiet_mesh_core::find_station;
+use quiet_mesh_core::{Role, find_station};
 use quiet_mesh_gateway::console::{Console, Position, time_zone};
 use quiet_mesh_gateway::history::{Decided, History, Moment, Period, Span, Timeline};
 use quiet_mesh_private::create_private;
@@ -69,7 +69,19 @@ impl Export {
         let path = History::locate(&self.folder);
         let history = History::open(&path)?;
         let console = Console::saved(&path, Timestamp::now())?;
-        let zone = time_zone(self.time_zone.as_deref().or(console.time_zone.as_deref()))?;
+        let zone = match (&self.time_zone, history.zone()) {
+            (Some(name), _) => time_zone(Some(name))?,
+            (None, Ok(Some(zone))) => zone,
+            (None, Err(error)) => bail!(
+                "this machine cannot use the gateway's time zone, so give --time-zone: {error}"
+            ),
+            (None, Ok(None)) => {
+                eprintln!(
+                    "warning: the history does not say its gateway's time zone, so the days are this machine's: give --time-zone"
+                );
+                TimeZone::system()
+            }
+        };
         let is_placed = |it: &Position| it.lat.is_some();
         let has_places = match self.by.contains(&By::Relay) {
             true => console.relays.iter().any(|it| is_placed(&it.position)),
@@ -99,7 +111,13 @@ impl Export {
                 let (count, lines) = (table.unplaced, table.lines);
                 eprintln!("warning: {count} of {lines} lines have no place on Earth: GeoJSON gives them no geometry, and GPX leaves them out");
             }
-            table.finish()
+            let damaged = table.damaged;
+            table.finish()?;
+            ensure!(
+                damaged == 0,
+                "{damaged} records are not what their rovers sent, and are left out: `restore` a sound backup"
+            );
+            Ok(())
         });
         done.or_else(|it| if has_no_reader(&it) { Ok(()) } else { Err(it) })
     }
@@ -181,6 +199,12 @@ impl Export {
             .map_or(Period::Season, |it| it.1);
         let [since, until] =
             [&self.since, &self.until].map(|it| it.as_deref().map(|it| day(it, zone)).transpose());
+        let roster = history
+            .roster()?
+            .into_iter()
+            .map(|it| it.1)
+            .filter(|it| it.role != Role::Relay);
+        let names = BTreeMap::from_iter(roster.map(|it| (it.station, it.name)));
         let choice = Choice {
             history,
             timeline: Timeline::load(history, zone)?,
@@ -189,8 +213,14 @@ impl Export {
             period,
             days: [since?, until?],
             season: self.season,
-            rovers: self.names(console)?,
+            rovers: self.chosen(&names)?,
+            names,
         };
+        if let count @ 1.. = choice.timeline.misdated() {
+            eprintln!(
+                "warning: the clock of base camp's computer was wrong in {count} runs, whose times follow from the runs around them"
+            );
+        }
         match [By::Report, By::Record].map(|it| self.by.contains(&it)) {
             [true, true] => bail!("reports and records have other columns: export each by itself"),
             [false, false] => {}
@@ -241,20 +271,13 @@ impl Export {
     }
 
     /// The rovers that are asked for, of all that the fleet has had.
-    fn names<'a>(&self, console: &'a Console) -> Result<BTreeMap<StationId, Option<&'a str>>> {
-        let rovers = console
-            .rovers
+    fn chosen(&self, names: &BTreeMap<StationId, Option<String>>) -> Result<BTreeSet<StationId>> {
+        let names = || names.iter().map(|(&id, name)| (id, name.as_deref()));
+        Ok(self
+            .rover
             .iter()
-            .map(|it| (it.station, it.name.as_deref()));
-        let retired = console
-            .retired
-            .iter()
-            .map(|it| (it.station, it.name.as_deref()));
-        let mut names = BTreeMap::from_iter(rovers.chain(retired));
-        let chosen = self.rover.iter().map(|it| find_station(it, names.clone()));
-        let chosen = chosen.collect::<Result<Vec<_>, _>>()?;
-        names.retain(|id, _| chosen.is_empty() || chosen.contains(id));
-        Ok(names)
+            .map(|it| find_station(it, names()))
+            .collect::<Result<_, _>>()?)
     }
 
     fn rovers<'a>(
@@ -263,7 +286,7 @@ impl Export {
         console: &Console,
         spans: impl Iterator<Item = (&'a Span<'a>, [Option<String>; 2])>,
     ) -> Result<Table> {
-        let (history, names) = (choice.history, &choice.rovers);
+        let history = choice.history;
         // A rover's latest report says nothing of an earlier period.
         let lasting = console.rovers.iter().filter_map(|it| {
             let position = it.position.clone().filter(|it| it.kind != "reported")?;
@@ -301,17 +324,19 @@ impl Export {
                 .iter()
                 .map(|it| read(it, span.end))
                 .collect::<Result<Vec<_>>>()?;
-            let mut missed = vec![0; names.keys().last().map_or(0, |&it| usize::from(it) + 1)];
-            for &id in span.runs.iter().flat_map(|it| &it.excluded) {
-                missed
-                    .get_mut(usize::from(id))
-                    .into_iter()
-                    .for_each(|it| *it += 1);
-            }
+            let excluded = || {
+                span.runs
+                    .iter()
+                    .flat_map(|it| &it.excluded)
+                    .map(|&it| usize::from(it))
+            };
+            let lens = others.iter().chain([&tallies]).map(Vec::len);
+            let mut missed = vec![0; lens.chain(excluded().map(|it| it + 1)).max().unwrap_or(0)];
+            excluded().for_each(|id| missed[id] += 1);
             let head = head(span, &texts);
             let reports = history
                 .reports_in(span.runs[0].moment.run..=span.runs[span.runs.len() - 1].moment.run)?;
-            for (&id, &name) in names {
+            for (id, name) in (0..missed.len() as StationId).filter_map(|id| choice.rover(id)) {
                 let (tally, missed) = (value(&tallies, id), missed[usize::from(id)]);
                 // Otherwise it was not on the roster then.
                 if tally.is_none() && missed == 0 && others.iter().all(|it| value(it, id).is_none())

@@ -54,6 +54,8 @@ pub(super) struct Table {
     /// How many lines it has been given, and how many of them had no place on Earth.
     pub lines: usize,
     pub unplaced: usize,
+    /// How many records were left out.
+    pub damaged: usize,
 }
 
 impl Table {
@@ -70,6 +72,7 @@ impl Table {
             columns,
             lines: 0,
             unplaced: 0,
+            damaged: 0,
         })
     }
 

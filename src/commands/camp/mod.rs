@@ -6,10 +6,10 @@ mod reports;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::Timestamp;
 use quiet_mesh_gateway::console::{Console, lines};
-use quiet_mesh_gateway::history::History;
+use quiet_mesh_gateway::history::{History, Merged};
 
 use crate::commands::terminal::{counted, print, quoted};
 
@@ -67,22 +67,29 @@ impl Command {
                     file.display(),
                     file.join("camp.sqlite").display()
                 );
-                merge(&History::locate(&folder), &file, true)
+                tell(
+                    &file,
+                    History::open(&History::locate(&folder))?.back_up(&file)?,
+                )
             }
             Command::Restore(Copy { folder, file }) => {
                 ensure!(folder.is_dir(), "{} is no folder", folder.display());
                 ensure!(file.is_file(), "there is no backup at {}", file.display());
-                merge(&file, &History::locate(&folder), false)
+                let history = History::locate(&folder);
+                tell(&history, History::open(&file)?.restore(&history, &folder)?)
             }
         }
     }
 }
 
-fn merge(from: &Path, into: &Path, is_backup: bool) -> Result<()> {
-    let runs = History::open(from)?.merge_into(into, is_backup)?;
-    Ok(print(format_args!(
-        "{} has {}",
-        into.display(),
-        counted(runs, "run")
-    ))?)
+fn tell(written: &Path, merged: Merged) -> Result<()> {
+    let runs = counted(merged.runs, "run");
+    print(format_args!("{} has {runs}", written.display()))?;
+    merged.caveat.inspect(|it| eprintln!("warning: {it}"));
+    match merged.damage {
+        Some(damage) => bail!(
+            "{damage}. All else was taken, and a `restore` from a sound copy mends damaged records"
+        ),
+        None => Ok(()),
+    }
 }

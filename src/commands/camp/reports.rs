@@ -1,6 +1,7 @@
 //! The lines of `export --by report` and `--by record`.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -26,8 +27,9 @@ pub(super) struct Choice<'a> {
     pub period: Period,
     pub days: [Option<Date>; 2],
     pub season: Option<u32>,
-    /// The rovers, with their names.
-    pub rovers: BTreeMap<StationId, Option<&'a str>>,
+    /// The rovers that are asked for. With none, all are, whether or not the roster has them.
+    pub rovers: BTreeSet<StationId>,
+    pub names: BTreeMap<StationId, Option<String>>,
 }
 
 /// A run that has reports.
@@ -40,6 +42,12 @@ struct Window {
 }
 
 impl Choice<'_> {
+    /// A rover with its name, if it is asked for.
+    pub fn rover(&self, id: StationId) -> Option<(StationId, Option<&str>)> {
+        let name = self.names.get(&id).and_then(Option::as_deref);
+        (self.rovers.is_empty() || self.rovers.contains(&id)).then_some((id, name))
+    }
+
     /// Where a rover last said that it was, and when.
     pub fn position(&self, latest: Option<&Latest>) -> (Option<Position>, Option<String>) {
         let position = latest.and_then(|it| Position::reported(it, &self.timeline, self.origin));
@@ -47,7 +55,8 @@ impl Choice<'_> {
         (position, at)
     }
 
-    fn windows(&self) -> Result<Vec<Window>> {
+    /// Those of these `runs` that are asked for.
+    fn windows(&self, runs: Vec<Run>) -> Vec<Window> {
         let window = |run| {
             let at = self.timeline.moment(run).at;
             let day = at.map(|it| self.zone.to_datetime(it).date());
@@ -65,13 +74,27 @@ impl Choice<'_> {
                 && (until.is_none() || it.day <= until)
                 && (self.season.is_none() || it.season == self.season)
         };
-        Ok(self
-            .history
-            .windows()?
-            .into_iter()
-            .map(window)
-            .filter(is_chosen)
-            .collect())
+        runs.into_iter().map(window).filter(is_chosen).collect()
+    }
+
+    fn warn_of_gaps(&self, heard: &[Run]) {
+        let is_lacking = |it: &Run| {
+            heard.first().is_some_and(|first| first < it) && heard.binary_search(it).is_err()
+        };
+        // The last run's window may be on its way.
+        let last = self.timeline.runs().max();
+        let mut lacking = Vec::from_iter(
+            self.timeline
+                .runs()
+                .filter(|it| is_lacking(it) && Some(*it) != last),
+        );
+        lacking.sort_unstable();
+        if let lacking @ [first, ..] = &self.windows(lacking)[..] {
+            let (count, first, last) = (lacking.len(), first.run, lacking[lacking.len() - 1].run);
+            eprintln!(
+                "warning: the history has no reports of {count} runs, from run {first} to run {last}"
+            );
+        }
     }
 
     /// Each rover's last report of each period. In GPX they make a track for each rover.
@@ -85,11 +108,14 @@ impl Choice<'_> {
             )
         };
         let mut tracks = BTreeMap::<_, Vec<_>>::new();
-        for windows in self.windows()?.chunk_by(|a, b| key(a) == key(b)) {
+        let heard = self.history.windows()?;
+        self.warn_of_gaps(&heard);
+        for windows in self.windows(heard).chunk_by(|a, b| key(a) == key(b)) {
             let reports =
                 (self.history).reports_in(windows[0].run..=windows[windows.len() - 1].run)?;
-            for (id, name, it) in
-                (self.rovers.iter()).filter_map(|(&id, &name)| Some((id, name, reports.get(id)?)))
+            for ((id, name), it) in reports
+                .iter()
+                .filter_map(|(id, it)| Some((self.rover(id)?, it)))
             {
                 if table.format == Format::Gpx {
                     let position = Position::reported(it, &self.timeline, self.origin);
@@ -117,19 +143,39 @@ impl Choice<'_> {
                 table.add("", position.as_ref(), &line.concat())?;
             }
         }
-        (tracks.iter()).try_for_each(|(&id, it)| table.add_track(&label(id, self.rovers[&id]), it))
+        (tracks.iter()).try_for_each(|(&id, it)| {
+            table.add_track(&label(id, self.rover(id).and_then(|it| it.1)), it)
+        })
     }
 
-    /// A record has the position of the report that brought its end.
+    /// A record has the time of the run that brought its end, and the position of its rover's report just before it
+    /// was filed, or else just after. If neither came, it has none.
     pub fn records(&self, table: &mut Table) -> Result<()> {
-        for window in self.windows()? {
-            let reports = self.history.reports_in(window.run..=window.run)?;
-            self.history.records_in(window.run, |it| {
-                let Some(&name) = self.rovers.get(&it.station) else {
-                    return Ok(());
+        for window in self.windows(self.history.runs_with_records()?) {
+            let mut windows = BTreeMap::new();
+            for it in self.history.records_in(window.run)? {
+                let Some((_, name)) = self.rover(it.station) else {
+                    continue;
                 };
+                if !it.is_sound() {
+                    table.damaged += 1;
+                    continue;
+                }
+                let mut report = None;
+                for run in it.filed_after().into_iter().flat_map(|it| [it, it + 1]) {
+                    if report.is_none() {
+                        let reports = match windows.entry(run) {
+                            Entry::Occupied(it) => it.into_mut(),
+                            Entry::Vacant(it) => it.insert(self.history.reports_in(run..=run)?),
+                        };
+                        report = reports
+                            .get(it.station)
+                            .copied()
+                            .filter(|it| it.position.is_some());
+                    }
+                }
                 let ((position, at), data) = (
-                    self.position(reports.get(it.station)),
+                    self.position(report.as_ref()),
                     BASE64_STANDARD.encode(&it.data),
                 );
                 let said = [
@@ -143,8 +189,8 @@ impl Choice<'_> {
                     &said,
                     &place(position.as_ref(), at.as_deref()),
                 ];
-                table.add(&it.key, position.as_ref(), &line.concat())
-            })?;
+                table.add(&it.key, position.as_ref(), &line.concat())?;
+            }
         }
         Ok(())
     }

@@ -11,6 +11,11 @@ use crate::fleet::hash;
 use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN, ROVERS_A_PAGE};
 use crate::{Fleet, Run, StationId};
 
+/// The nonce shares four bytes with the age of the last backup, in windows.
+const NONCE_BITS: u32 = 24;
+const NONCE_MASK: u32 = (1 << NONCE_BITS) - 1;
+const NO_BACKUP: u8 = u8::MAX;
+
 /// What base camp says of a report's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -38,6 +43,9 @@ pub struct Acknowledgement {
     pub run: Run,
     /// With a report's secret, it gives the pad of that answer.
     nonce: u32,
+    /// The last run whose records a backup of the gateway's history has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    backed_up: Option<Run>,
     /// A digit for each id, from 1 to 3. A rover that was not heard has 0.
     answers: String,
     /// So that no other client of the station can have a rover believe its records delivered.
@@ -62,7 +70,17 @@ impl Acknowledgement {
         (run, nonce): (Run, u32),
         answers: impl IntoIterator<Item = Answer>,
     ) -> Self {
-        let mut digits: Vec<Option<u8>> = Vec::new();
+        Self::after_backup(key, (run, nonce), None, answers)
+    }
+
+    /// The same from a gateway whose history is `backed_up` through some run, so that rovers may let go of those records.
+    pub fn after_backup(
+        key: &CampKey,
+        (run, nonce): (Run, u32),
+        backed_up: Option<Run>,
+        answers: impl IntoIterator<Item = Answer>,
+    ) -> Self {
+        let (mut digits, nonce) = (Vec::<Option<u8>>::new(), nonce & NONCE_MASK);
         for it in answers {
             let (station, digit) = (
                 it.station,
@@ -76,12 +94,13 @@ impl Acknowledgement {
         let answers = answers.collect();
         let signature = key
             .signing
-            .sign(&hash(&(run, nonce, &answers)))
+            .sign(&hash(&(run, nonce, backed_up, &answers)))
             .to_bytes()
             .into();
         Acknowledgement {
             run,
             nonce,
+            backed_up,
             answers,
             signature,
         }
@@ -91,7 +110,7 @@ impl Acknowledgement {
     pub fn is_from(&self, camp: &[u8; 32]) -> bool {
         let check = || {
             let signature = Signature::from_slice(&self.signature)?;
-            let signed = hash(&(self.run, self.nonce, &self.answers));
+            let signed = hash(&(self.run, self.nonce, self.backed_up, &self.answers));
             VerifyingKey::from_bytes(camp)?.verify_strict(&signed, &signature)
         };
         check().is_ok()
@@ -105,27 +124,47 @@ impl Acknowledgement {
         let byte = |digits: &[u8]| digits.iter().rfold(0, |byte, it| byte << 2 | it);
         let mut bytes = Vec::from(tag.to_le_bytes());
         bytes.extend(window(fleet, self.run));
-        bytes.extend(self.nonce.to_le_bytes());
+        let age = self
+            .backed_up
+            .and_then(|it| u8::try_from(self.run.checked_sub(it)?.div_ceil(fleet.rest())).ok());
+        bytes
+            .extend((self.nonce | u32::from(age.unwrap_or(NO_BACKUP)) << NONCE_BITS).to_le_bytes());
         bytes.extend(digits.chunks(ANSWERS_A_BYTE).map(byte));
         bytes
     }
 }
 
-/// The tag of those `bytes`, and their verdict on the report that `station` sent in `run` with this `secret`.
+/// What one row says to one rover.
+pub(super) struct Told {
+    /// That of the gateway's rover.
+    pub tag: u16,
+    pub verdict: Verdict,
+    /// A backup has all that this gateway had saved by this run.
+    pub backed_up: Option<Run>,
+}
+
+/// What those `bytes` say of the report that `station` sent in `run` with this `secret`.
 pub(super) fn unpack(
     bytes: &[u8],
     (fleet, station): (&Fleet, StationId),
     (run, secret): (Run, Secret),
-) -> Option<(u16, Verdict)> {
+) -> Option<Told> {
     let (head, answers) = bytes.split_at_checked(ANSWERS_HEAD_LEN)?;
     let (tag, head) = head.split_first_chunk()?;
     let nonce = head.strip_prefix(&window(fleet, run))?;
-    let pad = secret.pad(u32::from_le_bytes(nonce.try_into().ok()?));
+    let nonce = u32::from_le_bytes(nonce.try_into().ok()?);
+    let (pad, age) = (secret.pad(nonce & NONCE_MASK), (nonce >> NONCE_BITS) as u8);
     let place = page(fleet, run).position(|it| it == station)?;
     let digit = answers.get(place / ANSWERS_A_BYTE)? >> (2 * (place % ANSWERS_A_BYTE)) & 3;
     let verdict = (digit.checked_sub(1)? + 3 - pad) % 3;
     let verdicts = [Verdict::Saved, Verdict::Lacking, Verdict::Behind];
-    Some((u16::from_le_bytes(*tag), verdicts[usize::from(verdict)]))
+    Some(Told {
+        tag: u16::from_le_bytes(*tag),
+        verdict: verdicts[usize::from(verdict)],
+        backed_up: run
+            .checked_sub(Run::from(age) * fleet.rest())
+            .filter(|_| age != NO_BACKUP),
+    })
 }
 
 /// Names that of `run`. Another epoch may have other rovers, and so other places.

@@ -23,11 +23,24 @@ pub struct Assembler {
     symbols: Vec<(u16, Vec<u8>)>,
 }
 
+/// A record's place in its rover's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// The point before it.
+    pub after: u64,
+    /// A hash of it and of all before it.
+    pub point: u64,
+}
+
 /// What one report has brought.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Taken {
     /// In their order. After a lost disk one may come again, with the same [id](Record::id).
     pub records: Vec<Record>,
+    /// That of each.
+    pub links: Vec<Link>,
+    /// Whether the rover had nothing to send, and base camp has its last record.
+    pub is_idle: bool,
     /// Whether records before those are missing here, and the rover no longer keeps them.
     pub has_gap: bool,
     /// For the window's [`Acknowledgement`](super::Acknowledgement).
@@ -37,17 +50,23 @@ pub struct Taken {
 impl Assembler {
     /// Takes a report of its rover. Reports may be lost, repeated or late.
     pub fn take(&mut self, report: &Report) -> Taken {
-        let (batch, mut records) = (report.batch, Vec::new());
-        let is_behind = !self.has(batch.after);
-        let verdict = if self.has(batch.upto) {
+        self.take_beside(report, |_| false)
+    }
+
+    /// The same where the [`Link`]s are saved too. It knows only the latest points itself, and asks whether any other `is_saved`.
+    pub fn take_beside(&mut self, report: &Report, is_saved: impl Fn(u64) -> bool) -> Taken {
+        let (batch, mut records, mut links) = (report.batch, Vec::new(), Vec::new());
+        let is_behind = !self.has(batch.after) && !is_saved(batch.after);
+        let verdict = if self.has(batch.upto) || is_saved(batch.upto) {
             Verdict::Saved
         } else if is_behind && !report.is_oldest || batch.len == 0 {
             Verdict::Behind
         } else if let Some(whole) = self.add_symbol(report) {
-            for (record, point) in whole {
-                if !self.has(point) {
-                    self.points.push_back(point);
+            for (record, link) in whole {
+                if !self.has(link.point) {
+                    self.points.push_back(link.point);
                     records.push(record);
+                    links.push(link);
                 }
             }
             (self.points).drain(..self.points.len().saturating_sub(2 * KEPT_RECORDS));
@@ -58,7 +77,9 @@ impl Assembler {
         Taken {
             has_gap: is_behind && !records.is_empty(),
             answer: Answer::new(report, verdict),
+            is_idle: batch.len == 0 && verdict == Verdict::Saved,
             records,
+            links,
         }
     }
 
@@ -67,7 +88,7 @@ impl Assembler {
     }
 
     /// The batch's records with their points, once they are whole.
-    fn add_symbol(&mut self, report: &Report) -> Option<Vec<(Record, u64)>> {
+    fn add_symbol(&mut self, report: &Report) -> Option<Vec<(Record, Link)>> {
         let (batch, (number, symbol)) = (report.batch, &report.symbol);
         let (code, len) = batch.code(symbol.len());
         let needed = len / symbol.len();
@@ -91,8 +112,9 @@ impl Assembler {
             batch.after,
         );
         let whole = Vec::from_iter(records.into_iter().map(|it| {
-            point = it.point(point);
-            (it, point)
+            let after = point;
+            point = it.point(after);
+            (it, Link { after, point })
         }));
         (point == batch.upto).then_some(whole)
     }

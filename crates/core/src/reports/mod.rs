@@ -16,7 +16,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 pub use self::answers::{Acknowledgement, Answer};
-pub use self::assembler::{Assembler, Taken};
+pub use self::assembler::{Assembler, Link, Taken};
 pub use self::reporter::{Heard, Offer, Progress, Queued, RecordFate, RecordRefusal, Reporter};
 pub use self::sealed::{CampKey, Report};
 pub use crate::fleet::lengths::reports::REPORT_BYTES;
@@ -33,6 +33,14 @@ pub struct Record {
     pub data: Vec<u8>,
     /// It is higher than that of the rover's last record, and at least 4,096 times the run in which it was taken.
     pub place: u64,
+}
+
+/// The places of one run. The upper half are for records whose rover had no clock, or that follow such a one.
+const PLACES_A_RUN: u64 = 1 << 12;
+
+/// The run that was the last to have started when a rover took the record with this `place`, if it had the time.
+pub fn filed_after(place: u64) -> Option<crate::Run> {
+    (place % PLACES_A_RUN < PLACES_A_RUN / 2).then_some(place / PLACES_A_RUN)
 }
 
 impl Record {
@@ -74,7 +82,7 @@ pub struct Alarms(pub u8);
 
 impl Alarms {
     /// From the lowest bit up.
-    pub const NAMES: [&str; 7] = [
+    pub const NAMES: [&str; 8] = [
         "radio",
         "clock",
         "disk",
@@ -82,10 +90,11 @@ impl Alarms {
         "recovering",
         "epoch",
         "lost-records",
+        "needs-backup",
     ];
 
     /// Those that are `raised`, in that order.
-    pub fn of(raised: [bool; 7]) -> Alarms {
+    pub fn of(raised: [bool; 8]) -> Alarms {
         Alarms(raised.iter().rfold(0, |bits, &it| bits << 1 | u8::from(it)))
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::{self, Acknowledgement, Verdict};
 use super::sealed::{Batch, ORIGIN, Report, Secret};
-use super::{Condition, MAX_RECORD_LEN, Record};
+use super::{Condition, MAX_RECORD_LEN, PLACES_A_RUN, Record};
 use crate::fleet::lengths::reports::{HEAD_LEN, SEALING_LEN};
 use crate::{Fleet, Run, StationId, TAG_LEN};
 
@@ -21,6 +21,10 @@ const WAITING_RECORDS: usize = 4_096;
 /// What is kept after its delivery, for a gateway that is restored or was away.
 const KEPT_BYTES: usize = 1 << 18;
 pub(super) const KEPT_RECORDS: usize = 1_024;
+
+/// So much is kept while no backup has it, since one disk's loss would then take the only copy. Half raises an alarm.
+const UNCOPIED_BYTES: usize = 1 << 22;
+const UNCOPIED_RECORDS: usize = 16_384;
 
 /// A batch takes records until it has so many symbols or bytes, since each batch waits a run for its answer.
 const BATCH_SYMBOLS: usize = 32;
@@ -52,6 +56,34 @@ pub struct Progress {
     points: [u64; 3],
     /// Its answer comes in the next run, and the rover may restart before that.
     last_sent: Option<Sent>,
+    /// The place of the first record that it keeps.
+    first_place: u64,
+    copies: Copies,
+}
+
+/// Which delivered records a backup has. Each number is the place after the last such record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Copies {
+    made: u64,
+    /// A backup through this run has those too.
+    due: Option<(Run, u64)>,
+}
+
+impl Progress {
+    /// Of two copies, the one that was saved later.
+    pub fn later(self, other: Progress) -> Progress {
+        let rank = |it: &Progress| (it.first_place, it.last_sent.map(|it| it.0));
+        if rank(&other) > rank(&self) {
+            other
+        } else {
+            self
+        }
+    }
+
+    /// The place of the first record that the rover has not let go of.
+    pub fn first_place(&self) -> u64 {
+        self.first_place
+    }
 }
 
 /// A report's run, what hides its answer, and its batch.
@@ -168,6 +200,7 @@ pub struct Reporter {
     acknowledgement: Option<Acknowledgement>,
     /// The windows for which it still counts on another gateway whose answers it has heard.
     peer_for: usize,
+    copies: Copies,
     /// Whether it found at its start that a record which waited may be gone.
     pub has_lost: bool,
     /// Whether a gateway reads its windows.
@@ -201,6 +234,7 @@ impl Reporter {
             gateways: BTreeMap::new(),
             acknowledgement: None,
             peer_for: 0,
+            copies: at.copies,
             has_lost: false,
             is_camp: false,
             last_heard: None,
@@ -214,18 +248,44 @@ impl Reporter {
         let lacks_first = delivered.is_none() && at != Progress::default();
         it.has_lost = lacks_first || last_hole.is_some_and(|it| Some(it) >= delivered);
         it.delivered = delivered.unwrap_or(0);
+        it.copies.made = it.copies.made.min(it.delivered_until());
+        it.copies.due = it.copies.due.filter(|due| due.1 <= it.delivered_until());
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);
         it.is_begun = !it.batch.is_empty();
         it
     }
 
-    /// What to save of a client's record before it is [added](Self::add). None if the rover has it already.
+    /// What to save of a client's record before it is [added](Self::add), in `run` or after it. None if the rover has it already.
     pub fn admit(
         &self,
         key: String,
         data: Vec<u8>,
         run: Run,
+    ) -> Result<Option<Queued>, RecordRefusal> {
+        self.admit_at(key, data, run * PLACES_A_RUN)
+    }
+
+    /// The same with no clock, when `run` is only the last that the rover knows of.
+    pub fn admit_undated(
+        &self,
+        key: String,
+        data: Vec<u8>,
+        run: Run,
+    ) -> Result<Option<Queued>, RecordRefusal> {
+        let next = self.records.back().map_or(0, |it| it.place + 1);
+        self.admit_at(
+            key,
+            data,
+            run.max(next / PLACES_A_RUN) * PLACES_A_RUN + PLACES_A_RUN / 2,
+        )
+    }
+
+    fn admit_at(
+        &self,
+        key: String,
+        data: Vec<u8>,
+        least_place: u64,
     ) -> Result<Option<Queued>, RecordRefusal> {
         let (waiting, bytes) = self.waiting();
         match self.records.iter().find(|it| it.key == key) {
@@ -237,7 +297,7 @@ impl Reporter {
             }
             None => {
                 let next = self.records.back().map_or(0, |it| it.place + 1);
-                let (place, after) = (next.max(run << 12), self.points[self.records.len()]);
+                let (place, after) = (next.max(least_place), self.points[self.records.len()]);
                 let record = Record { key, data, place };
                 Ok(Some(Queued { after, record }))
             }
@@ -269,7 +329,26 @@ impl Reporter {
     pub fn progress(&self) -> Progress {
         let points = [self.delivered, self.batch.start, self.batch.end].map(|it| self.points[it]);
         let last_sent = self.sent.back().copied();
-        Progress { points, last_sent }
+        Progress {
+            points,
+            last_sent,
+            first_place: self.records.front().map_or(0, |it| it.place),
+            copies: self.copies,
+        }
+    }
+
+    /// The place after the last record that is delivered.
+    fn delivered_until(&self) -> u64 {
+        let last = self.delivered.checked_sub(1);
+        last.map_or(0, |it| self.records[it].place + 1)
+    }
+
+    /// Whether it has so many delivered records that no backup has that it will soon forget some.
+    pub fn needs_backup(&self) -> bool {
+        let delivered = self.records.range(..self.delivered);
+        let uncopied = delivered.filter(|it| it.place >= self.copies.made);
+        let (count, bytes) = uncopied.fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.data.len()));
+        count > UNCOPIED_RECORDS / 2 || bytes > UNCOPIED_BYTES / 2
     }
 
     /// Takes its gateway's answers, which the next offer carries.
@@ -378,17 +457,18 @@ impl Reporter {
         self.gateways.retain(|_, it| it.1 <= patience);
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
         self.is_begun |= own == [offer.batch.after, offer.batch.upto] && offer.batch.len > 0;
-        let mut is_behind = false;
+        let (mut is_behind, mut backed_up) = (false, None);
         for (row, &(run, secret, batch)) in
             (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
         {
-            if let Some((tag, verdict)) = answers::unpack(row, (fleet, self.station), (run, secret))
-            {
-                let gateway = self.gateways.entry(tag).or_default();
+            if let Some(told) = answers::unpack(row, (fleet, self.station), (run, secret)) {
+                let gateway = self.gateways.entry(told.tag).or_default();
                 (gateway.1, self.last_heard) = (0, self.last_heard.max(Some(run)));
                 if own == [batch.after, batch.upto] {
-                    gateway.0 = verdict == Verdict::Saved;
-                    is_behind |= verdict == Verdict::Behind;
+                    gateway.0 = told.verdict == Verdict::Saved;
+                    is_behind |= told.verdict == Verdict::Behind;
+                    let has_all = gateway.0 && self.batch.end >= self.delivered;
+                    backed_up = backed_up.max(told.backed_up.filter(|_| has_all));
                 }
             }
         }
@@ -396,9 +476,15 @@ impl Reporter {
         if saved > 0 {
             self.delivered = self.delivered.max(self.batch.end);
         }
+        if let Some((_, until)) = self.copies.due.take_if(|it| Some(it.0) <= backed_up) {
+            self.copies.made = until;
+        }
+        if self.copies.due.is_none() && self.copies.made < self.delivered_until() {
+            self.copies.due = Some((heard.run, self.delivered_until()));
+        }
         if is_behind {
             let start = self.batch.start.saturating_sub(self.step);
-            (self.batch, self.step) = (start..start, 2 * self.step.min(KEPT_RECORDS));
+            (self.batch, self.step) = (start..start, 4 * self.step.min(UNCOPIED_RECORDS));
         } else if saved > 0 && saved == self.gateways.len() {
             (self.batch, self.step) = (self.batch.end..self.batch.end, 1);
         }
@@ -409,7 +495,14 @@ impl Reporter {
     fn forget(&mut self) -> Vec<u64> {
         let kept = self.records.range(..self.delivered);
         let (mut bytes, mut places) = (kept.map(|it| it.data.len()).sum::<usize>(), Vec::new());
-        while (bytes > KEPT_BYTES || self.delivered > KEPT_RECORDS) && self.batch.start > 0 {
+        while self.batch.start > 0 {
+            let (most_bytes, most) = match self.records[0].place < self.copies.made {
+                true => (KEPT_BYTES, KEPT_RECORDS),
+                false => (UNCOPIED_BYTES, UNCOPIED_RECORDS),
+            };
+            if bytes <= most_bytes && self.delivered <= most {
+                break;
+            }
             let (record, _) = (self.records.pop_front(), self.points.pop_front());
             let record = record.expect("one is before the batch");
             (bytes, self.delivered) = (bytes - record.data.len(), self.delivered - 1);
@@ -475,4 +568,52 @@ fn two_gateways_answers_do_not_show_whether_they_agree() {
     };
     assert!((0..9).all(|_| are_alike([1, 1])), "the control");
     assert!((35..65).contains(&(0..150).filter(|_| are_alike([1, 2])).count()));
+}
+
+#[test]
+fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_cannot() {
+    use super::{Assembler, CampKey};
+    let key = CampKey::from_bytes(&[1; 32]).unwrap();
+    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
+    class.reports = 3_800;
+    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+    let mut rover = Reporter::new(0, [0; 32], vec![], Progress::default());
+    rover.is_camp = true;
+    let (mut assembler, mut runs) = (Assembler::default(), 0..);
+    let mut play = |rover: &mut Reporter, backed_up: fn(Run) -> Option<Run>| {
+        let (run, offer) = (
+            runs.next().unwrap(),
+            rover.offer(&fleet, &key.public(), Condition::default()),
+        );
+        let heard = Heard::new((0, run), offer.unwrap(), [].into_iter());
+        rover.hear(&fleet, &heard);
+        let answer = assembler.take(&key.open(&heard.reports[0]).unwrap()).answer;
+        rover.acknowledge(Acknowledgement::after_backup(
+            &key,
+            (run, 0),
+            backed_up(run),
+            [answer],
+        ));
+    };
+    for (keys, needs_backup) in [
+        (0..4_000, false),
+        (4_000..8_000, false),
+        (8_000..8_200, true),
+    ] {
+        for key in keys {
+            rover.add(rover.admit(format!("{key}"), vec![], 0).unwrap().unwrap());
+        }
+        while rover.waiting().0 > 0 {
+            play(&mut rover, |_| Some(0));
+        }
+        assert_eq!(
+            (rover.fate("0").0, rover.needs_backup()),
+            (RecordFate::Delivered, needs_backup)
+        );
+    }
+    (0..4).for_each(|_| play(&mut rover, Some));
+    assert_eq!(
+        (rover.records.len(), rover.needs_backup()),
+        (KEPT_RECORDS, false)
+    );
 }

@@ -28,6 +28,9 @@ const WAIT_STEP: Run = 16;
 /// A bid gives its bundle's size in so many parts of the room.
 const PARTS: usize = 1 << SIZE_BITS;
 
+/// A bundle's room allows for many letters with no text. So a text of this length leaves a byte over for its place.
+const LEAST_LEN_WITH_A_LONG_PLACE: usize = 4;
+
 /// Stands for an order's id, addressee and text. A sender with a lost disk may take two orders with one id.
 /// An urgent order's also has its `given`, so that no receipt or withdrawal of an earlier one can stop it.
 pub(crate) type Content = [u8; 8];
@@ -73,7 +76,8 @@ pub struct Moment {
 }
 
 impl Moment {
-    /// A place above 1,023 takes a byte more. A short text leaves that over from its length, and a bundle has few long ones.
+    /// A greater place takes a byte more.
+    const LAST_SHORT_PLACE: u32 = 1023;
     pub(crate) const LAST_PLACE: u32 = (1 << 16) - 1;
 
     /// A start leaves the places before this one to the orders of its period that its log may lack.
@@ -230,6 +234,9 @@ pub(crate) fn content(
 impl Item<'_> {
     fn size(self) -> usize {
         match self {
+            Item::Letter(letter) if letter.given.place > Moment::LAST_SHORT_PLACE => {
+                ORDER_OVERHEAD + letter.text.len().max(LEAST_LEN_WITH_A_LONG_PLACE)
+            }
             Item::Letter(letter) => ORDER_OVERHEAD + letter.text.len(),
             Item::Note(_) => ORDER_OVERHEAD,
         }
@@ -254,11 +261,13 @@ impl Bundle {
     pub fn fill<'a>(fleet: &Fleet, waiting: impl Iterator<Item = (Run, Item<'a>)>) -> Option<Self> {
         let (room, mut size) = (room(fleet), 0);
         // A new epoch may have less room than an order was taken for.
-        let mut waiting = Vec::from_iter(waiting.filter(|it| it.1.size() <= room));
+        let fits =
+            |item| !matches!(item, Item::Letter(it) if ORDER_OVERHEAD + it.text.len() > room);
+        let mut waiting = Vec::from_iter(waiting.filter(|it| fits(it.1)));
         waiting.sort_by_key(|it| it.0);
         let since = waiting.first()?.0;
         let fitting = waiting.into_iter().map(|it| it.1).take_while(|it| {
-            size += it.size();
+            size += it.size().min(room);
             size <= room
         });
         let (mut letters, mut notes) = (Vec::new(), Vec::new());

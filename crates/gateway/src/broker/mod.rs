@@ -123,7 +123,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         own,
         fleet_id: fleet,
         station,
-        records: Records::load(records + "#", &gateway.store)?,
+        records: Records::new(records),
         published: None,
         published_at: Timestamp::MAX,
         results,

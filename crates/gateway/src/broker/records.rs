@@ -1,7 +1,9 @@
-//! Publishes each rover's records in order, and once.
+//! Publishes every record at least once, and each rover's in order.
 //!
-//! A record is retained, so the broker itself says how far that rover's have come: to a gateway that was killed
-//! before it could note that, to one that has lost its state, and to another gateway.
+//! The history notes each record that comes back from the broker, from whichever gateway. A record is retained, and
+//! carries a [`Claim`] on those before it. So the broker itself says which it has had: to a gateway that was killed
+//! before it could note that, to one that has lost its state, and to another gateway. A broker may forget those, so
+//! each connection also leaves it the last claim for each rover.
 //!
 //! Two gateways get a record at the same moment, so a batch needs a turn. The first claim of a turn that the
 //! broker passes on wins it. A gateway claims the next only if it had the last, or if its records have waited.
@@ -9,7 +11,7 @@
 //! One that stalls in its turn must publish nothing afterwards. So all publish under one client id, and a gateway
 //! connects with that before it claims: the broker then closes the other's connection.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -18,16 +20,18 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use quiet_mesh_client::StationId;
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Session, client_id};
-use crate::history::{History, Mark, Record};
+use crate::history::{Backlog, Claim, History, Mark, Record};
 use crate::link::Link;
-use crate::store::Store;
 use crate::wire::Message;
 
 /// How long records wait for the gateway that had the last turn.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Inputs share this thread, so it does not wait long for the history.
+const WRITE_PATIENCE: Duration = Duration::from_millis(200);
 
 /// A batch has the next record of so many rovers.
 const BATCH: usize = 64;
@@ -40,9 +44,12 @@ struct Turn {
 
 #[derive(Default)]
 pub(super) struct Records {
-    /// The name in the store of each rover's last record at this broker, which may forget it.
+    /// This broker's name in the history.
     name: String,
-    marks: BTreeMap<StationId, Mark>,
+    backlog: Backlog,
+    /// What the broker has said, and the history has yet to note.
+    unsaved: Vec<Told>,
+    has_left_claims: bool,
     followed: HashSet<StationId>,
     turn: Option<Turn>,
     /// Since when records have waited, or when a turn was last taken if that is later.
@@ -54,22 +61,32 @@ pub(super) struct Records {
 #[derive(Deserialize)]
 struct Published {
     fleet: String,
-    station: StationId,
     #[serde(flatten)]
-    mark: Mark,
+    told: Told,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Told {
+    Claim(Claim),
+    /// A record that 0.15.0 has left at the broker.
+    Last {
+        station: StationId,
+        #[serde(flatten)]
+        mark: Mark,
+    },
+}
+
+fn record_topic(fleet: &str, station: StationId) -> String {
+    format!("{fleet}/rover/{station}/record")
 }
 
 impl Records {
-    pub fn load(name: String, store: &Store) -> Result<Self> {
-        let marks = store
-            .under::<(StationId, Mark)>(&name)?
-            .into_iter()
-            .collect();
-        Ok(Records {
+    pub fn new(name: String) -> Self {
+        Records {
             name,
-            marks,
             ..Records::default()
-        })
+        }
     }
 }
 
@@ -79,47 +96,81 @@ impl Session<'_> {
     }
 
     fn record_topic(&self, station: StationId) -> String {
-        format!("{}/rover/{station}/record", self.fleet)
+        record_topic(self.fleet, station)
     }
 
     /// Notes the turns and the records among some `messages`, whichever gateway's they are.
     pub(super) fn hear_records(&mut self, messages: &[Message]) -> Result<()> {
-        let mut changes = Vec::new();
         for message in messages {
             if message.topic == self.turn_topic()
                 && let Ok(turn) = serde_json::from_slice::<Turn>(&message.payload)
                 && self.records.turn.is_none_or(|it| it.turn < turn.turn)
             {
                 (self.records.turn, self.records.waiting_since) = (Some(turn), None);
-            } else if message.topic.ends_with("/record")
-                && let Ok(Published {
-                    fleet,
-                    station,
-                    mark,
-                }) = serde_json::from_slice(&message.payload)
+            } else if (message.topic.ends_with("/record")
+                || message.topic.starts_with(&self.turn_topic()))
+                && let Ok(Published { fleet, told }) = serde_json::from_slice(&message.payload)
                 && fleet == self.fleet_id
-                && (message.is_echo
-                    || self
-                        .records
-                        .marks
-                        .get(&station)
-                        .is_none_or(|it| mark.place > it.bound()))
             {
-                changes.push((
-                    format!("{}{station}", self.records.name),
-                    json!([station, mark]),
-                ));
-                self.records.marks.insert(station, mark);
+                self.records.unsaved.push(told);
             }
         }
-        match changes.is_empty() {
-            true => Ok(()),
-            false => self.gateway.store.change(changes),
+        if !self.records.unsaved.is_empty() {
+            // The history raises its own alarm, and no record is published until this has worked.
+            _ = self.history();
         }
+        Ok(())
+    }
+
+    /// The history, once it has all that the broker has said.
+    fn history(&mut self) -> Result<History> {
+        let history = History::open(&self.gateway.history)?.impatient(WRITE_PATIENCE)?;
+        let (Records { name, unsaved, .. }, store) = (&mut self.records, &self.gateway.store);
+        // Up to 0.15.0 the store had each rover's last record.
+        let old = store.under::<(StationId, Mark)>(&format!("{name}#"))?;
+        if !unsaved.is_empty() || !old.is_empty() {
+            history.write_aside(|| {
+                (old.iter())
+                    .try_for_each(|(station, mark)| history.add_old_mark(name, *station, mark))?;
+                unsaved.iter().try_for_each(|told| match told {
+                    Told::Claim(claim) => history.add_claim(name, claim),
+                    Told::Last { station, mark } => history.add_old_mark(name, *station, mark),
+                })
+            })?;
+            unsaved.clear();
+        }
+        if !old.is_empty() {
+            store.change(
+                old.iter()
+                    .map(|it| (format!("{name}#{}", it.0), Value::Null)),
+            )?;
+        }
+        Ok(history)
+    }
+
+    fn leave_claims(&mut self) -> Result<()> {
+        let Ok(claims) = self
+            .history()
+            .and_then(|it| it.last_claims(&self.records.name))
+        else {
+            return Ok(());
+        };
+        for claim in claims {
+            let topic = format!("{}/{}/{}", self.turn_topic(), self.station, claim.station);
+            let mut claim = json!(claim);
+            claim["fleet"] = json!(self.fleet_id);
+            self.link
+                .send_if_room((topic, claim.to_string().into_bytes()))?;
+        }
+        self.records.has_left_claims = true;
+        Ok(())
     }
 
     /// Returns whether there may be more.
     pub(super) fn publish_records(&mut self) -> Result<bool> {
+        if !self.records.has_left_claims {
+            self.leave_claims()?;
+        }
         let own = self.station;
         let edition = self.gateway.view().history_edition;
         let has_waited = self.records.waiting_since.map(|it| it.elapsed() > PATIENCE);
@@ -141,10 +192,12 @@ impl Session<'_> {
         if has_waited.is_none() && self.records.turn.is_some_and(|it| it.station != own) {
             self.records.waiting_since = Some(Instant::now());
         }
-        let mut new = Vec::from_iter(batch.iter().map(|it| it.station));
+        let mut new = Vec::from_iter(batch.iter().map(|it| it.0.station));
         new.retain(|&it| self.records.followed.insert(it));
-        let topics = Vec::from_iter(new.into_iter().map(|it| self.record_topic(it)));
+        let topics = Vec::from_iter(new.iter().map(|&it| self.record_topic(it)));
         self.link.subscribe(&topics, QoS::AtMostOnce)?;
+        let topics = Vec::from_iter(new.iter().map(|it| format!("{turn_topic}/+/{it}")));
+        self.link.try_subscribing(&topics, QoS::AtMostOnce)?;
         if has_waited.is_none() && self.records.waiting_since.is_some() {
             return Ok(false);
         }
@@ -154,23 +207,27 @@ impl Session<'_> {
             station: own,
         };
         // Whatever was retained or published before comes ahead of this claim's echo.
-        let marks = self.records.marks.clone();
         self.link
             .publish(&turn_topic, true, json!(turn).to_string())?;
         self.link.confirm()?;
         self.take_messages()?;
-        if self.records.turn != Some(turn) || self.records.marks != marks {
+        if self.records.turn != Some(turn) {
             return Ok(true);
         }
-        for Record {
-            station,
-            mark,
-            key,
-            data,
-        } in batch
+        let mut batch = self.next_records().unwrap_or_default();
+        batch.retain(|it| self.records.followed.contains(&it.0.station));
+        for (
+            Record {
+                station,
+                mark,
+                key,
+                data,
+            },
+            claim,
+        ) in batch
         {
-            let (view, mut record) = (self.gateway.view(), json!(mark));
-            (record["fleet"], record["station"]) = (json!(self.fleet_id), json!(station));
+            let (view, mut record) = (self.gateway.view(), json!(claim));
+            (record["fleet"], record["run"]) = (json!(self.fleet_id), json!(mark.run));
             (record["name"], record["at"]) = (
                 json!(view.name(station)),
                 json!(view.summary.timeline.moment(mark.run).at),
@@ -201,18 +258,16 @@ impl Session<'_> {
     }
 
     /// A rover whose record the broker does not take has an alarm, and its later ones wait.
-    fn next_records(&self) -> Result<Vec<Record>> {
-        let history = History::open(&self.gateway.history)?;
-        let dropped = HashSet::<_>::from_iter(self.link.dropped());
-        let rovers = Vec::from_iter(self.gateway.view().reports.iter().map(|it| it.0));
-        let open = rovers
-            .into_iter()
-            .filter(|&it| !dropped.contains(&*self.record_topic(it)));
-        let next = |it| {
-            history
-                .next_record(it, self.records.marks.get(&it))
-                .transpose()
-        };
-        open.filter_map(next).take(BATCH).collect()
+    fn next_records(&mut self) -> Result<Vec<(Record, Claim)>> {
+        let history = self.history()?;
+        let (dropped, fleet) = (HashSet::<_>::from_iter(self.link.dropped()), self.fleet);
+        let is_open = |it| !dropped.contains(&*record_topic(fleet, it));
+        let Records { name, backlog, .. } = &mut self.records;
+        let records = history
+            .unpublished(name, backlog, is_open, BATCH)?
+            .into_iter();
+        records
+            .map(|it| history.claim_for(name, &it).map(|claim| (it, claim)))
+            .collect()
     }
 }

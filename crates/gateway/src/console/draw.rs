@@ -73,6 +73,7 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
         station: status.map(|it| it.station),
         last_run,
         time_zone: setting.zone.iana_name().map(str::to_owned),
+        zone: None,
         today,
         origin: present.origin,
         urgent: view
@@ -295,20 +296,10 @@ impl Present<'_> {
         relays
     }
 
-    fn message(&self, Received { id, order, heard }: &Received) -> Message {
-        let given = self
-            .view
-            .summary
-            .timeline
-            .moment(order.given.unwrap_or(heard.run));
-        Message {
-            id: id.clone(),
-            from: order.from,
-            to: order.to,
-            urgent: order.urgent,
-            cleared_at: self.view.inbox.cleared.get(id).copied(),
-            text: order.text.clone(),
-            given: if given.at.is_some() { given } else { *heard },
-        }
+    fn message(&self, message: &Received) -> Message {
+        let Received { id, order, heard } = message;
+        let given = (self.view.summary.timeline).moment(order.given.unwrap_or(heard.run));
+        let given = if given.at.is_some() { given } else { *heard };
+        Message::new(message, self.view.inbox.cleared.get(id).copied(), given)
     }
 }

@@ -2,20 +2,23 @@
 //!
 //! Invariant: nothing that a run found leaves here without that run, and without saying whether it is current.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::SignedDuration;
 use jiff::civil::Date;
+use jiff::tz::TimeZone;
 use quiet_mesh_client::{RosterEntry, Run, StationId, Timestamp};
 use quiet_mesh_core::{Origin, Place, reports};
 use quiet_mesh_scenario::Located;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Census, Day, History, Latest, Moment, Timeline};
+use crate::inbox::Received;
 
-/// Its name among the history's notes, from which a backup has the names and places.
+/// Its name among the history's notes. That is a cache: a merge keeps the later of two.
 pub(crate) const NOTE: &str = "console";
 
 /// The gateway asks its station every second, and looks at the console twice as often.
@@ -29,6 +32,9 @@ pub struct Console {
     pub last_run: Option<Run>,
     /// The zone of its days, if that has a name.
     pub time_zone: Option<String>,
+    /// The same whether or not it has, in one that was [saved](Self::saved).
+    #[serde(skip)]
+    pub zone: Option<TimeZone>,
     pub today: Date,
     /// What the places in metres are measured from.
     pub origin: Option<Origin>,
@@ -303,6 +309,24 @@ impl Position {
     }
 }
 
+impl Message {
+    pub(super) fn new(
+        Received { id, order, .. }: &Received,
+        cleared_at: Option<Timestamp>,
+        given: Moment,
+    ) -> Self {
+        Message {
+            id: id.clone(),
+            from: order.from,
+            to: order.to,
+            urgent: order.urgent,
+            cleared_at,
+            text: order.text.clone(),
+            given,
+        }
+    }
+}
+
 impl Doubt {
     pub(super) fn new(cause: &str, text: impl Into<String>, since: Option<Timestamp>) -> Self {
         let (cause, text) = (cause.to_owned(), text.into());
@@ -326,7 +350,16 @@ impl Console {
             ))
         };
         let (mut console, beat): (Console, _) = latest().or_else(|_| noted())?;
-        if beat.is_none_or(|it| (now.as_second() - it.as_second()).abs() > SILENT_AFTER_S) {
+        let is_kept_up =
+            beat.is_some_and(|it| (now.as_second() - it.as_second()).abs() <= SILENT_AFTER_S);
+        // A history that is damaged or locked must not hide what is beside it.
+        if let Ok(history) = History::glance(history) {
+            if !is_kept_up {
+                _ = console.catch_up(&history);
+            }
+            console.zone = history.zone().ok().flatten();
+        }
+        if !is_kept_up {
             let text = "No gateway keeps this history up, so what has happened since is not known";
             console.doubt = Some(Doubt::new("no-gateway", text, beat));
             let flags = [
@@ -341,6 +374,28 @@ impl Console {
             (flags.into_iter().flatten().chain(alarms)).for_each(|it| *it = false);
         }
         Ok(console)
+    }
+
+    /// Takes what a restore or a backup has added to the `history` since a gateway drew it.
+    fn catch_up(&mut self, history: &History) -> Result<()> {
+        let noted = history.note::<Console>(NOTE)?;
+        let shown = self.urgent.clone();
+        noted
+            .filter(|it| it.last_run > self.last_run)
+            .into_iter()
+            .for_each(|it| *self = it);
+        if history.has_clearings() {
+            let saved = history
+                .messages()?
+                .into_iter()
+                .rev()
+                .filter(|it| it.order.urgent);
+            let saved = saved.map(|it| Message::new(&it, None, it.heard));
+            let (cleared, mut seen) = (history.clearings()?, HashSet::new());
+            self.urgent = shown.into_iter().chain(saved).collect();
+            (self.urgent).retain(|it| !cleared.contains_key(&it.id) && seen.insert(it.id.clone()));
+        }
+        Ok(())
     }
 
     /// Leaves out what the mesh hides best: each rover's samples and records, and where it is.

@@ -44,7 +44,8 @@ pub fn lines(
     quoted: fn(&str) -> String,
     now: Timestamp,
 ) -> Result<String> {
-    let zone = time_zone(console.time_zone.as_deref())?;
+    let zone =
+        (console.zone.clone()).map_or_else(|| time_zone(console.time_zone.as_deref()), Ok)?;
     let (mut templates, facts) = prepare(console, zone, now, json!({"has_all": has_all}));
     templates.add_filter("quoted", move |text: &str| quoted(text));
     let lines = templates.render_named_str("lines.txt", include_str!("lines.txt"), Serde(facts))?;

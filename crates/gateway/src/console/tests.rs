@@ -292,19 +292,20 @@ fn a_day_is_exact_only_if_the_runs_at_its_edges_are_known_and_a_backup_fills_the
     let backup = camp.folder.path().join("backup");
     for it in [&camp, &spare] {
         it.history.claim("ours").unwrap();
-        it.history.merge_into(&backup, true).unwrap();
+        it.history.back_up(&backup).unwrap();
     }
     assert_eq!(
         History::open(&backup)
             .unwrap()
-            .merge_into(&spare.folder.path().join("history"), false)
-            .unwrap(),
+            .restore(&spare.folder.path().join("history"), spare.folder.path())
+            .unwrap()
+            .runs,
         80
     );
     assert_eq!(spare.days(true), days([20, 240, 240, 240, 60], [1; 5]));
     let rival = Camp::new();
     rival.history.claim("theirs").unwrap();
-    assert!(rival.history.merge_into(&backup, true).is_err());
+    assert!(rival.history.back_up(&backup).is_err());
     // Season 1 began unseen, somewhere after run 79.
     (80..83).for_each(|run| camp.commit(run, &[], 7));
     camp.rows(82, (2, 82), 7);

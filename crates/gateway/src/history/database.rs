@@ -1,10 +1,13 @@
-//! Every run's report and rows, and the rovers' reports and records, in one SQLite file.
+//! Every run's report and rows, the roster, the messages, and the rovers' reports and records, in one SQLite file.
 //!
 //! Invariant: a write only adds to what is known, save that a station can take back an abort. So any write can be
 //! repeated, and to back up or to restore is to merge one history into another.
+//!
+//! A gateway's history has a write-ahead log, so that no reader holds up a writer, nor the reverse. Each write
+//! is then moved into the file itself, unless a reader is in the way.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,9 +18,11 @@ use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::inbox::Received;
+
 /// Tells a history from any other SQLite file.
 const APPLICATION: i64 = 0x514d_4853;
-const VERSION: i64 = 2;
+pub(super) const VERSION: i64 = 3;
 
 /// A run's `rank` is 0 with no record, 1 if it aborted, 2 if it was learned and 3 if it committed. `by_id` is a JSON
 /// list. A season's `last_run` is the last that is known to be in it.
@@ -37,23 +42,59 @@ const REPORTS_SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS records_of_rover ON records (station, run, place);
     CREATE INDEX IF NOT EXISTS records_of_run ON records (run);";
 
-const KEEP_BEST_RUN: &str = "ON CONFLICT DO UPDATE SET
+/// Version 3 adds these. A message's `heard` is the first run that brought it, and a station's `epoch` the last that
+/// listed it. [`super::records`] explains the rest.
+const CAMP_SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS roster (station INTEGER PRIMARY KEY, epoch INTEGER NOT NULL, entry TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS messages (id TEXT NOT NULL UNIQUE, heard INTEGER NOT NULL, message TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS clearings (id TEXT PRIMARY KEY, cleared_ms INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS links (station INTEGER NOT NULL, point INTEGER NOT NULL, after INTEGER NOT NULL, id TEXT NOT NULL,
+        PRIMARY KEY (station, point)) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS links_of_record ON links (station, id);
+    CREATE TABLE IF NOT EXISTS published (broker TEXT NOT NULL, station INTEGER NOT NULL, id TEXT NOT NULL, place INTEGER NOT NULL,
+        point INTEGER, depth INTEGER NOT NULL, PRIMARY KEY (broker, station, id)) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS published_in_order ON published (broker, station, place);
+    CREATE TABLE IF NOT EXISTS idle (station INTEGER PRIMARY KEY);";
+
+pub(super) const KEEP_BEST_RUN: &str = "ON CONFLICT DO UPDATE SET
     report = iif(excluded.rank > rank, excluded.report, report),
     started_ms = coalesce(excluded.started_ms, started_ms),
     rank = max(rank, excluded.rank)
     WHERE excluded.rank > rank OR (started_ms IS NULL AND excluded.started_ms IS NOT NULL)";
-const KEEP_LONGEST_SEASON: &str =
+pub(super) const KEEP_LONGEST_SEASON: &str =
     "ON CONFLICT DO UPDATE SET last_run = max(last_run, excluded.last_run)";
 
-const FLEET: &str = "fleet";
+pub(super) const FLEET: &str = "fleet";
 
-/// How long a backup or a restore may hold up another user of the file.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// The note of how far it has its gateway's archive.
+pub(crate) const CURSOR: &str = "cursor";
+
+/// Random notes. The first is drawn when a gateway takes a file for its history, and the second with each new fact.
+pub(super) const BIRTH: &str = "birth";
+pub(super) const EDITION: &str = "edition";
+
+/// How long one writer waits for another.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+const FLAGS: OpenFlags = OpenFlags::SQLITE_OPEN_READ_WRITE.union(OpenFlags::SQLITE_OPEN_URI);
+
+/// What a file is opened for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    /// One of an earlier version stays as it is.
+    Reading,
+    Recording,
+    /// A backup is one file, which any medium can hold.
+    Backup,
+}
 
 /// A gateway's history, or a backup of one. Several processes can have it open.
 pub struct History {
-    database: Connection,
-    path: PathBuf,
+    pub(super) database: Connection,
+    pub(super) path: PathBuf,
+    /// That of the file. Tables that it lacks are in memory.
+    pub(super) version: i64,
+    patience: Duration,
 }
 
 impl History {
@@ -73,52 +114,99 @@ impl History {
             path.is_file(),
             "there is no history at {name}: a gateway makes one as it starts"
         );
-        Self::connect(path, false).with_context(|| format!("cannot open {name}"))
+        Self::connect(path, Purpose::Reading).with_context(|| format!("cannot open {name}"))
+    }
+
+    /// The same, for a reader that does without if the file is locked.
+    pub(crate) fn glance(path: &Path) -> Result<Self> {
+        let probe =
+            Connection::open_with_flags(uri(&std::path::absolute(path)?, Purpose::Reading), FLAGS)?;
+        probe.busy_timeout(Duration::from_millis(200))?;
+        probe.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
+        Self::open(path)
     }
 
     /// Opens one, or makes one that only its owner can read.
     pub fn create(path: &Path) -> Result<Self> {
         let create = || {
             let path = std::path::absolute(path)?;
-            create_private_folder(path.parent().unwrap_or(&path))?;
-            if !path.exists() {
+            let folder = path.parent().unwrap_or(&path);
+            create_private_folder(folder)?;
+            let is_new = || !path.metadata().is_ok_and(|it| it.len() > 0);
+            let turn = is_new().then(|| File::open(folder)).transpose()?;
+            turn.iter().try_for_each(File::lock)?;
+            if is_new() {
+                // They are of a file that was moved away, and that a gateway may still have open.
+                (companions(&path).iter()).for_each(|it| drop(fs::remove_file(it)));
                 open_private(&path, File::options().append(true).create(true))?;
             }
-            let history = Self::connect(&path, true)?;
             quiet_mesh_private::close(&path)?;
+            let history = Self::connect(&path, Purpose::Recording)?;
+            if history.note::<String>(BIRTH)?.is_none() {
+                history.write(|| history.adopt())?;
+            }
             anyhow::Ok(history)
         };
         create().with_context(|| format!("cannot open {}", path.display()))
     }
 
-    fn connect(path: &Path, may_be_new: bool) -> Result<Self> {
+    /// The file is new, or a backup that was put in the history's place.
+    fn adopt(&self) -> Result<()> {
+        self.remove_note(super::merge::DIGEST)?;
+        self.set_note(BIRTH, &uuid::Uuid::new_v4().to_string())
+    }
+
+    pub(super) fn connect(path: &Path, purpose: Purpose) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let database = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let mut history = History {
+            database: Connection::open_with_flags(uri(&path, purpose), FLAGS)?,
+            path,
+            version: 0,
+            patience: PATIENCE,
+        };
+        let database = &history.database;
         database.busy_timeout(PATIENCE)?;
-        // With no write-ahead log the history is one file, and this also syncs the removal of its journal.
         database.pragma_update(None, "synchronous", "EXTRA")?;
-        let history = History { database, path };
-        if may_be_new && history.pragma("schema_version")? == 0 {
-            history.database.execute_batch(&format!(
+        if purpose != Purpose::Reading && history.pragma("schema_version")? == 0 {
+            database.execute_batch(&format!(
                 "BEGIN IMMEDIATE; PRAGMA application_id = {APPLICATION}; PRAGMA user_version = 1; {SCHEMA} COMMIT;"
             ))?;
         }
-        let (application, version) = (
-            history.pragma("application_id")?,
-            history.pragma("user_version")?,
-        );
+        let application = history.pragma("application_id")?;
+        history.version = history.pragma("user_version")?;
         ensure!(application == APPLICATION, "it is no gateway's history");
-        ensure!(version <= VERSION, "a later release wrote it");
-        if version < VERSION {
-            // A backup that is only read stays as it is.
-            history.database.execute_batch(&match may_be_new {
-                true => format!(
-                    "BEGIN IMMEDIATE; PRAGMA user_version = {VERSION}; {REPORTS_SCHEMA} COMMIT;"
-                ),
-                false => REPORTS_SCHEMA.replace("TABLE", "TEMP TABLE"),
-            })?;
+        ensure!(history.version <= VERSION, "a later release wrote it");
+        match purpose {
+            Purpose::Reading => {}
+            Purpose::Recording => database.pragma_update(None, "journal_mode", "WAL")?,
+            Purpose::Backup => database.pragma_update(None, "journal_mode", "DELETE")?,
+        }
+        if history.version < VERSION {
+            let lacking =
+                [REPORTS_SCHEMA, CAMP_SCHEMA][usize::from(history.version > 1)..].concat();
+            if purpose == Purpose::Reading {
+                database.execute_batch(&lacking.replace("TABLE", "TEMP TABLE"))?;
+                history.fill_camp_tables()?;
+            } else {
+                history.write(|| {
+                    database
+                        .execute_batch(&format!("PRAGMA user_version = {VERSION}; {lacking}"))?;
+                    // The archive may have messages that came in an abort, which a merge has replaced.
+                    history.remove_note(CURSOR)?;
+                    history.fill_camp_tables()
+                })?;
+                history.version = VERSION;
+            }
         }
         Ok(history)
+    }
+
+    /// For a writer that would rather fail, and try again, than wait.
+    pub(crate) fn impatient(mut self, patience: Duration) -> Result<Self> {
+        ensure!(self.version == VERSION, "it has yet to be upgraded");
+        self.database.busy_timeout(patience)?;
+        self.patience = patience;
+        Ok(self)
     }
 
     fn pragma(&self, name: &str) -> Result<i64> {
@@ -127,17 +215,45 @@ impl History {
             .pragma_query_value(None, name, |it| it.get(0))?)
     }
 
-    /// Changes whenever another process has written.
-    pub(crate) fn edition(&self) -> Result<i64> {
-        self.pragma("data_version")
+    /// Changes with each [`Self::write`].
+    pub(crate) fn edition(&self) -> Result<Option<String>> {
+        self.note(EDITION)
+    }
+
+    /// While this stays, so do the rows' numbers.
+    pub(crate) fn birth(&self) -> Result<Option<String>> {
+        self.note(BIRTH)
     }
 
     /// Makes all the changes of `work` or none.
     pub(crate) fn write(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let behaviour = rusqlite::TransactionBehavior::Immediate;
-        let transaction = rusqlite::Transaction::new_unchecked(&self.database, behaviour)?;
+        self.write_aside(|| {
+            work()?;
+            self.set_note(EDITION, &uuid::Uuid::new_v4().to_string())
+        })
+    }
+
+    /// The same for changes that tell nothing new of the fleet.
+    pub(crate) fn write_aside(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let begin = || {
+            let transaction = self.database.unchecked_transaction()?;
+            // An immediate transaction would lock an attached file too.
+            transaction.execute("DELETE FROM main.notes WHERE false", [])?;
+            rusqlite::Result::Ok(transaction)
+        };
+        let transaction = begin().map_err(|error: rusqlite::Error| match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DatabaseBusy) => anyhow::anyhow!(
+                "{} is locked: a gateway or a `restore` hangs in a write, so resume it or end it",
+                self.path.display()
+            ),
+            _ => error.into(),
+        })?;
         work()?;
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        self.database.busy_timeout(Duration::ZERO)?;
+        // The write is safe in the log, and the next tries again.
+        _ = (self.database).query_row("PRAGMA main.wal_checkpoint(TRUNCATE)", [], |_| Ok(()));
+        Ok(self.database.busy_timeout(self.patience)?)
     }
 
     pub(super) fn execute(&self, sql: &str, values: impl Params) -> Result<usize> {
@@ -184,6 +300,10 @@ impl History {
         (self.execute("REPLACE INTO notes VALUES (?, ?)", values)).map(drop)
     }
 
+    pub(super) fn remove_note(&self, name: &str) -> Result<()> {
+        (self.execute("DELETE FROM notes WHERE name = ?", [name])).map(drop)
+    }
+
     /// Ties it to one `fleet`, whose runs and ids no other's may be mixed with.
     pub(crate) fn claim(&self, fleet: &str) -> Result<()> {
         let Some(own) = self.note::<String>(FLEET)? else {
@@ -195,6 +315,7 @@ impl History {
     }
 
     pub(crate) fn add_report(&self, report: &RunReport) -> Result<()> {
+        Received::all_in(report).try_for_each(|it| self.add_message(&it))?;
         let rank = match report.status {
             RunStatus::Committed => 3,
             _ if report.learned.is_some() => 2,
@@ -261,56 +382,37 @@ impl History {
         Ok(self.all(sql, read)?.into_iter().collect())
     }
 
-    /// What `keep` makes of each run's best report, in order.
+    /// What `keep` makes of each run's best report, in order. A run whose report is damaged is not known.
     pub(super) fn reports<T>(&self, keep: impl Fn(RunReport) -> T) -> Result<Vec<T>> {
-        self.all("SELECT report, started_ms FROM runs ORDER BY run", |row| {
+        let read = |row: &Row| {
             let mut report: RunReport = serde_json::from_str(row.get_ref(0)?.as_str()?)?;
             let started_ms: Option<i64> = row.get(1)?;
             report.started_at = started_ms.map(Timestamp::from_millisecond).transpose()?;
-            Ok(keep(report))
-        })
+            anyhow::Ok(keep(report))
+        };
+        let sql = "SELECT report, started_ms FROM runs ORDER BY run";
+        Ok(Vec::from_iter(
+            self.all(sql, |it| Ok(read(it).ok()))?.into_iter().flatten(),
+        ))
     }
+}
 
-    /// Adds all that it has to the history at `path`, which is made if there is none. Returns how many runs that then has.
-    ///
-    /// Only a backup takes its notes, since a gateway's own are newer than any that are restored.
-    pub fn merge_into(&self, path: &Path, is_backup: bool) -> Result<usize> {
-        let name = self.path.display();
-        let check = self.all("PRAGMA quick_check(1)", |it| Ok(it.get::<_, String>(0)?));
-        let check = check.unwrap_or_else(|it| vec![it.to_string()]).concat();
-        ensure!(check == "ok", "{name} is damaged: {check}");
-        let fleet: String = (self.note(FLEET)?).with_context(|| format!("{name} is empty"))?;
-        ensure!(
-            path.canonicalize().ok() != Some(self.path.canonicalize()?),
-            "{name} cannot be merged into itself"
-        );
-        let into = History::create(path)?;
-        let source = self.path.to_str().context("its path is not UTF-8")?;
-        into.execute("ATTACH ? AS source", [source])?;
-        let on_conflict = if is_backup { "REPLACE" } else { "IGNORE" };
-        // An immediate transaction would lock the source too.
-        let transaction = into.database.unchecked_transaction()?;
-        into.execute("DELETE FROM main.notes WHERE false", [])?;
-        into.claim(&fleet)?;
-        transaction.execute_batch(&format!(
-            "INSERT INTO main.runs SELECT * FROM source.runs WHERE true {KEEP_BEST_RUN};
-             INSERT INTO main.seasons SELECT * FROM source.seasons WHERE true {KEEP_LONGEST_SEASON};
-             INSERT OR IGNORE INTO main.counted SELECT * FROM source.counted;
-             INSERT OR {on_conflict} INTO main.notes SELECT * FROM source.notes;"
-        ))?;
-        if self.pragma("user_version")? == VERSION {
-            // An assembler that has finished no record would have its rover send again all that the source has.
-            // A record that was sent again keeps the run in which it first came, and so its turn.
-            transaction.execute_batch(&format!(
-                "INSERT OR IGNORE INTO main.windows SELECT * FROM source.windows;
-                 REPLACE INTO main.assemblers SELECT * FROM source.assemblers
-                     WHERE {is_backup} OR station NOT IN (SELECT station FROM main.records);
-                 INSERT INTO main.records SELECT * FROM source.records WHERE true
-                     ON CONFLICT DO UPDATE SET run = excluded.run, place = excluded.place WHERE excluded.run < run;"
-            ))?;
-        }
-        transaction.commit()?;
-        let sql = "SELECT count(*) FROM main.runs";
-        Ok(into.database.query_row(sql, [], |it| it.get(0))?)
-    }
+/// The write-ahead log of the file at `path`, and that log's index.
+pub(super) fn companions(path: &Path) -> [PathBuf; 2] {
+    ["-wal", "-shm"].map(|ending| {
+        let mut name = path.as_os_str().to_owned();
+        name.push(ending);
+        name.into()
+    })
+}
+
+/// SQLite cannot make a log's index in a folder that is read-only. With no log, the file is whole.
+pub(super) fn uri(path: &Path, purpose: Purpose) -> String {
+    let folder = path.parent().unwrap_or(path);
+    let is_frozen = purpose == Purpose::Reading
+        && rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_err()
+        && companions(path).iter().all(|it| !it.exists());
+    let bytes = path.as_os_str().as_encoded_bytes().iter();
+    let name = String::from_iter(bytes.map(|it| format!("%{it:02x}")));
+    format!("file:{name}?immutable={}", u8::from(is_frozen))
 }

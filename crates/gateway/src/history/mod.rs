@@ -1,12 +1,22 @@
 //! What base camp keeps of its fleet for good, and what follows from that.
 
+mod camp;
 mod database;
+mod dating;
+mod merge;
+mod records;
 mod reports;
 mod summary;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
+pub(crate) use database::CURSOR;
 pub use database::History;
-pub use reports::{Latest, Mark, Record, Reports};
+pub use merge::Merged;
+pub(crate) use records::{Backlog, Claim};
+pub use records::{Mark, Record};
+pub use reports::{Latest, Reports};
 pub use summary::Day;
 pub(crate) use summary::{Departure, Summary};
 pub use timeline::{Census, Decided, Moment, Period, Span, Timeline};

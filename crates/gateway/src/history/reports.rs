@@ -1,15 +1,14 @@
-//! The rovers' reports and records in the history.
+//! The rovers' reports in the history, and how their records come in.
 //!
 //! Invariant: an assembler is saved in one write with the records that it has finished. So whatever base camp
 //! acknowledges is on its disk, and a history of any age asks the rovers for what it lacks.
 
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use quiet_mesh_client::{Run, StationId, Timestamp};
 use quiet_mesh_core::reports::{Alarms, Answer, Assembler, Condition, Position, Report};
-use rusqlite::{Params, Row, params};
-use serde::{Deserialize, Serialize};
+use rusqlite::{Params, params};
 
 use super::database::History;
 
@@ -18,11 +17,6 @@ use super::database::History;
 const REPORT_BYTES: usize = 20;
 const STEPS_A_DEGREE: f64 = 1e7;
 const STEPS_A_METRE: f64 = 1e2;
-
-/// A record's `place` is at least so many times the run in which its rover took it.
-const PLACES_A_RUN: u64 = 1 << 12;
-
-const RECORD: &str = "SELECT station, id, run, place, key, data FROM records";
 
 /// What a rover has last said of each thing, with the run in which it did.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,24 +32,6 @@ pub struct Latest {
 /// By id.
 #[derive(Clone, Default)]
 pub struct Reports(Vec<Option<Latest>>);
-
-/// A record's place among its rover's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
-    /// A hash of its key and its data.
-    pub id: String,
-    /// The run in which it was whole at this gateway.
-    pub run: Run,
-    /// It grows with each record, unless a clock has been wrong.
-    pub place: u64,
-}
-
-pub struct Record {
-    pub station: StationId,
-    pub mark: Mark,
-    pub key: String,
-    pub data: Vec<u8>,
-}
 
 impl Reports {
     pub fn get(&self, station: StationId) -> Option<&Latest> {
@@ -88,14 +64,6 @@ impl Reports {
     }
 }
 
-impl Mark {
-    /// Every record with a greater place follows it. So does one that was taken after it had come, whatever its own.
-    pub(crate) fn bound(&self) -> u64 {
-        self.place
-            .min(self.run.saturating_add(2).saturating_mul(PLACES_A_RUN))
-    }
-}
-
 impl History {
     /// Saves the `reports` that the station `camp` heard in a `run`. Returns their answers, and the rovers that
     /// no longer keep some records which the history lacks.
@@ -116,15 +84,16 @@ impl History {
                 // A new one only has the rover send again.
                 let assembler = saved.as_ref().and_then(|it| postcard::from_bytes(it).ok());
                 let mut assembler: Assembler = assembler.unwrap_or_default();
-                let taken = assembler.take(report);
-                for it in taken.records {
-                    let id = format!("{:032x}", u128::from_be_bytes(it.id()));
-                    let values = params![station, id, run, it.place, it.key, it.data];
-                    self.execute(
-                        "INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?, ?, ?)",
-                        values,
-                    )?;
+                let has = |point| self.link(station, point).is_ok_and(|it| it.is_some());
+                let taken = assembler.take_beside(report, has);
+                for (record, &link) in taken.records.iter().zip(&taken.links) {
+                    self.add_record(station, run, record, link)?;
                 }
+                let sql = match taken.is_idle {
+                    true => "INSERT OR IGNORE INTO idle VALUES (?)",
+                    false => "DELETE FROM idle WHERE station = ?",
+                };
+                self.execute(sql, [station])?;
                 let state = postcard::to_stdvec(&assembler)?;
                 if saved.as_ref() != Some(&state) {
                     self.execute(
@@ -177,52 +146,19 @@ impl History {
         })
     }
 
-    /// None is ever removed.
-    pub(crate) fn record_count(&self) -> Result<u64> {
-        let sql = "SELECT coalesce(max(rowid), 0) FROM records";
-        self.first(sql, [], |it| Ok(it.get(0)?))?
-            .context("SQLite gave no count")
+    /// Whether it has the reports that the station `camp` heard in a `run`.
+    pub(crate) fn has_window(&self, camp: StationId, run: Run) -> Result<bool> {
+        let sql = "SELECT 1 FROM windows WHERE run = ? AND camp = ?";
+        Ok(self.first(sql, params![run, camp], |_| Ok(()))?.is_some())
     }
 
-    /// Those that came in a `run`, each rover's in order.
-    pub fn records_in(&self, run: Run, mut take: impl FnMut(Record) -> Result<()>) -> Result<()> {
-        let sql = format!("{RECORD} WHERE run = ? ORDER BY station, place");
-        self.each(&sql, [run], |it| take(record(it)?))
+    /// Whether any of the last `count` windows has a report of this `station`.
+    pub(super) fn has_reported_in_last(&self, station: StationId, count: u32) -> Result<bool> {
+        let sql = "SELECT rowid, run, reports FROM windows ORDER BY run DESC LIMIT ?";
+        let mut reports = Reports::default();
+        self.fold(sql, [count], &mut reports)?;
+        Ok(reports.get(station).is_some())
     }
-
-    /// The record of a `station` that comes after the `last`, which may be known only to another gateway.
-    pub(crate) fn next_record(
-        &self,
-        station: StationId,
-        last: Option<&Mark>,
-    ) -> Result<Option<Record>> {
-        let first = |rule: &str, values: &[&dyn rusqlite::ToSql]| {
-            let sql = format!("{RECORD} WHERE station = ?1 AND {rule} ORDER BY run, place LIMIT 1");
-            self.first(&sql, values, record)
-        };
-        let Some(last) = last else {
-            return first("true", params![station]);
-        };
-        let sql = "SELECT run, place FROM records WHERE station = ? AND id = ?";
-        let read = |it: &Row| Ok((it.get::<_, Run>(0)?, it.get::<_, u64>(1)?));
-        match self.first(sql, params![station, last.id], read)? {
-            Some((run, place)) => first("(run, place) > (?2, ?3)", params![station, run, place]),
-            None => first("place > ?2", params![station, last.bound()]),
-        }
-    }
-}
-
-fn record(row: &Row) -> Result<Record> {
-    Ok(Record {
-        station: row.get(0)?,
-        mark: Mark {
-            id: row.get(1)?,
-            run: row.get(2)?,
-            place: row.get(3)?,
-        },
-        key: row.get(4)?,
-        data: row.get(5)?,
-    })
 }
 
 fn pack(report: &Report) -> Vec<u8> {
@@ -277,24 +213,4 @@ fn unpack(it: &[u8; REPORT_BYTES]) -> (StationId, Condition) {
         waiting: short(18),
     };
     (short(0), condition)
-}
-
-#[test]
-fn a_gateway_that_starts_before_its_restore_goes_on_from_the_backup() -> Result<()> {
-    let folder = tempfile::tempdir()?;
-    let make = |name: &str, with_records: &[StationId]| {
-        let history = History::create(&folder.path().join(name))?;
-        history.claim("fleet")?;
-        history.execute("INSERT INTO assemblers VALUES (1, ?1), (2, ?1)", [name])?;
-        for it in with_records {
-            history.execute("INSERT INTO records VALUES (?, '', 0, 0, '', '')", [it])?;
-        }
-        anyhow::Ok(history)
-    };
-    let new = make("new", &[2])?;
-    make("backup", &[1, 2])?.merge_into(&folder.path().join("new"), false)?;
-    let sql = "SELECT state FROM assemblers ORDER BY station";
-    let states = new.all(sql, |it| Ok(it.get::<_, String>(0)?))?;
-    assert_eq!(states, ["backup", "new"]);
-    Ok(())
 }

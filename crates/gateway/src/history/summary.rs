@@ -127,6 +127,7 @@ fn finds(history: &History, timeline: &Timeline) -> Result<Option<Finds>> {
         let base = span.base.map(of).transpose()?.flatten().unwrap_or_default();
         let grown = of(span.end)?.unwrap_or_default();
         let value = |all: &[Option<u32>], id| all.get(id).copied().flatten().map(u64::from);
+        of_day.resize(of_day.len().max(grown.len()), None);
         for (id, found) in of_day.iter_mut().enumerate() {
             let growth = span.growth(value(&base, id), value(&grown, id));
             *found = growth.map(|it| it + found.unwrap_or(0)).or(*found);

@@ -1,6 +1,6 @@
 //! The history's runs in order, each with its time, its day and its season.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use jiff::civil::Date;
@@ -9,6 +9,7 @@ use quiet_mesh_client::{AbortReport, Run, RunReport, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
+use super::dating::misdated;
 
 /// A run, and when it started.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +50,8 @@ pub struct Decided {
     follows: Option<Run>,
     /// Whether every result between it and the last run with members is known.
     pub(crate) is_linked: bool,
+    /// Whether its season only follows from the last rows, which are of an earlier run.
+    is_season_presumed: bool,
 }
 
 impl Decided {
@@ -64,6 +67,7 @@ impl Decided {
             relays_down: Vec::deserialize(&result["relays_down"]).unwrap_or_default(),
             follows: (result.get("follows")).map_or(report.run.checked_sub(1), |it| it.as_u64()),
             is_linked: false,
+            is_season_presumed: false,
         })
     }
 
@@ -127,6 +131,10 @@ pub struct Timeline {
     pub(crate) undecided: Vec<(Moment, Option<Box<AbortReport>>)>,
     seasons: Vec<(u32, Run, Run)>,
     untimed_windows: BTreeMap<Run, Timestamp>,
+    /// The runs whose times a wrong clock has given.
+    misdated: BTreeSet<Run>,
+    /// The first run after the last rows whose total has fallen, as at the start of a season.
+    unknown_from: Option<Run>,
 }
 
 impl Timeline {
@@ -142,6 +150,15 @@ impl Timeline {
             }
         }
         let (seasons, with_rows) = (history.seasons()?, history.runs_with_rows()?);
+        timeline.drop_wrong_times(zone);
+        let last_rows = seasons.last().map(|it| it.2);
+        let totals = timeline.decided.iter().filter(|it| it.has_members());
+        let totals =
+            Vec::from_iter(totals.filter_map(|it| Some((it.moment.run, it.census?.total()))));
+        let fall = totals
+            .windows(2)
+            .find(|it| Some(it[1].0) > last_rows && it[1].1 < it[0].1);
+        timeline.unknown_from = fall.map(|it| it[1].0);
         let timed = (timeline.decided.iter()).filter_map(|it| Some((it.moment.run, it.moment.at?)));
         let (timed, mut before, mut is_linked) = (Vec::from_iter(timed), None, true);
         for it in &mut timeline.decided {
@@ -151,7 +168,8 @@ impl Timeline {
                 it.moment.is_estimated = it.moment.at.is_some();
             }
             it.day = it.moment.at.map(|at| zone.to_datetime(at).date());
-            it.season = season_of(&seasons, run);
+            it.season = season_of(&seasons, timeline.unknown_from, run);
+            it.is_season_presumed = Some(run) > last_rows;
             it.has_rows = with_rows.binary_search(&run).is_ok();
             it.is_linked = is_linked && it.follows <= before;
             (before, is_linked) = (Some(run), it.has_members() || it.is_linked);
@@ -163,8 +181,44 @@ impl Timeline {
         })
     }
 
+    fn drop_wrong_times(&mut self, zone: &TimeZone) {
+        let decided = self.decided.iter_mut().map(|it| &mut it.moment);
+        let moments = decided.chain(self.undecided.iter_mut().map(|it| &mut it.0));
+        let mut timed = Vec::from_iter(moments.filter(|it| it.at.is_some()));
+        timed.sort_by_key(|it| it.run);
+        let days = timed
+            .iter()
+            .flat_map(|it| it.at)
+            .map(|at| zone.to_datetime(at).date());
+        for place in misdated(&Vec::from_iter(days)) {
+            timed[place].at = None;
+            self.misdated.insert(timed[place].run);
+        }
+    }
+
+    /// Whether the clock that dated the last result was behind that of earlier runs.
+    pub(crate) fn is_clock_behind(&self) -> bool {
+        (self.decided.last()).is_some_and(|it| self.misdated.contains(&it.moment.run))
+    }
+
+    /// How many runs have a time that is not believed.
+    pub fn misdated(&self) -> usize {
+        self.misdated.len()
+    }
+
+    /// The runs that base camp's rover has a report of, in no order.
+    pub fn runs(&self) -> impl Iterator<Item = Run> {
+        let decided = self.decided.iter().map(|it| it.moment.run);
+        decided.chain(
+            self.undecided
+                .iter()
+                .filter(|it| it.1.is_some())
+                .map(|it| it.0.run),
+        )
+    }
+
     pub fn season(&self, run: Run) -> Option<u32> {
-        season_of(&self.seasons, run)
+        season_of(&self.seasons, self.unknown_from, run)
     }
 
     /// The results that say who is missing. Up to 0.14.0, a season's first left out every rover.
@@ -217,6 +271,12 @@ impl Timeline {
             let starts_well = before.is_none_or(has_figures) && (first.is_linked || is_whole);
             let ends_well = has_figures(&last)
                 && (period == Period::Run || all.get(from).is_none_or(|it| it.is_linked));
+            // A run with no true time may be of the day before or the day after.
+            let around = &all[from.saturating_sub(runs.len() + 1)..all.len().min(from + 1)];
+            let is_dated = period != Period::Day && [since, until] == [None; 2]
+                || around
+                    .iter()
+                    .all(|it| !self.misdated.contains(&it.moment.run));
             let Some(end) = runs.iter().copied().rfind(has_figures) else {
                 continue;
             };
@@ -224,7 +284,11 @@ impl Timeline {
                 runs: runs.to_vec(),
                 base,
                 end,
-                is_exact: starts_well && ends_well && first.season.is_some(),
+                is_exact: starts_well
+                    && ends_well
+                    && is_dated
+                    && first.season.is_some()
+                    && !end.is_season_presumed,
             }));
             base = Some(end);
         }
@@ -245,7 +309,8 @@ fn estimate(timed: &[(Run, Timestamp)], run: Run) -> Option<Timestamp> {
 }
 
 /// A run after the last that is known of a season is of that season, unless a whole one may have gone unseen.
-fn season_of(seasons: &[(u32, Run, Run)], run: Run) -> Option<u32> {
+fn season_of(seasons: &[(u32, Run, Run)], unknown_from: Option<Run>, run: Run) -> Option<u32> {
+    unknown_from.is_none_or(|it| run < it).then_some(())?;
     let (begun, later) = seasons.split_at(seasons.partition_point(|it| it.1 <= run));
     let (season, is_known) = begun.last().map_or((0, false), |it| (it.0, run <= it.2));
     (is_known || later.first().is_none_or(|it| it.0 == season + 1)).then_some(season)

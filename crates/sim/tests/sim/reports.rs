@@ -150,7 +150,8 @@ impl Gateway {
             self.gaps += usize::from(taken.has_gap);
             taken.answer
         });
-        Acknowledgement::new(key, (run, run as u32), answers)
+        // Each is backed up at once, so that rovers keep the least.
+        Acknowledgement::after_backup(key, (run, run as u32), Some(run), answers)
     }
 }
 
@@ -319,6 +320,7 @@ fn a_full_queue_refuses_and_a_gateway_is_told_of_what_the_rover_no_longer_keeps(
     assert_eq!(submit(&mut crew, 15, 1), Err(RecordRefusal::KeyReused));
     submit(&mut crew, 15, 65_536).unwrap();
     crew.play_until(120, |it| it.fate(1, "5") == RecordFate::Delivered);
+    crew.play_until(4, |it| it.fate(1, "1") == RecordFate::Unknown);
     assert_eq!(
         (crew.fate(1, "1"), crew.gateways[&0].gaps),
         (RecordFate::Unknown, 0)

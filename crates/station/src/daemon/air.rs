@@ -59,6 +59,8 @@ pub(super) struct Air<'a> {
     silence: Option<Silence>,
     hearing: Hearing,
     fix_error_m: f64,
+    /// The last run in which the radio has given a position.
+    fixed_in: Option<Run>,
     /// The last that played a run in the node's place, with the salt of its epoch's draws.
     standby_carrier: Option<(StandbyCarrier, u64)>,
     /// That run, while it is on the air.
@@ -87,6 +89,7 @@ impl<'a> Air<'a> {
             trouble: None,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
+            fixed_in: None,
             fix_error_m: USUAL_FIX_ERROR_M,
             standby_carrier: None,
             stood_in: None,
@@ -530,6 +533,10 @@ impl Host for Air<'_> {
             air.is_tuned_to(gate.identity())
                 .then(|| gate.plan((run, block), fix, carriers))?
         })?;
+        let has_reports = self.tuned.fleet.class().reports > 0;
+        if has_reports && fix.is_some() && self.fixed_in.replace(run) != Some(run) {
+            self.errands.tell(|state| state.tell(Notification::Fixed));
+        }
         if let Some(hears_little) = self.hearing.plan(run, &plan) {
             let doubts_fix = hears_little && self.tuned.site.is_some();
             self.errands.tell(move |state| {

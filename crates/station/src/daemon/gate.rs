@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jiff::Timestamp;
 use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Slot, SyncWords, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
@@ -11,6 +10,7 @@ use super::draws::Draws;
 use super::silence::Silence;
 use super::timekeeper::{BadReading, Calendar, Pace, Timekeeper};
 use crate::fleet::Identity;
+use crate::uptime::Uptime;
 
 /// What the gate is to do about the pending epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,7 +42,7 @@ pub(super) struct Gate {
     bad_reading: Option<BadReading>,
     bad_fix: Option<Silence>,
     /// The radio's, and when it came.
-    pub last_fix: Option<(Fix, Timestamp)>,
+    pub last_fix: Option<(Fix, Uptime)>,
 }
 
 impl Gate {
@@ -146,7 +146,7 @@ impl Gate {
         fix: Option<Fix>,
         carrier: Option<Plan>,
     ) -> Option<Plan> {
-        self.last_fix = fix.map(|it| (it, Timestamp::now())).or(self.last_fix);
+        self.last_fix = fix.map(|it| (it, Uptime::now())).or(self.last_fix);
         let current = self.draws.identity.clone();
         let layout =
             (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;

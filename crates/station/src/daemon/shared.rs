@@ -237,7 +237,7 @@ impl Shared {
     }
 
     /// The radio's, and when it came.
-    pub fn last_fix(&self) -> Option<(quiet_mesh_core::Fix, jiff::Timestamp)> {
+    pub fn last_fix(&self) -> Option<(quiet_mesh_core::Fix, crate::uptime::Uptime)> {
         self.gate().last_fix
     }
 

@@ -156,6 +156,8 @@ pub(crate) enum Notification {
     Event(Event),
     /// A deadline has passed.
     Deadline,
+    /// The radio has given its first position of a run.
+    Fixed,
     /// The answer to [`State::reload`].
     Reloaded(u64, Result<(), String>),
     /// The station has taken back every later time.

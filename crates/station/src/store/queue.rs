@@ -1,4 +1,5 @@
-//! A rover's records on its disk, one file each. They lie with the identity, so a lost or restored store loses none.
+//! A rover's records on its disk, one file each. Like the log, they lie both with the identity and with the store, so
+//! they outlast the loss of either.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -15,47 +16,117 @@ use crate::folder::{create_private_folder, replace_file, sync};
 
 const PROGRESS: &str = "progress";
 
+/// Fields that an earlier release did not write read as zeros.
+const MISSING_FIELDS: [u8; 8] = [0; 8];
+
 #[derive(Clone)]
-pub(crate) struct Queue(PathBuf);
+pub(crate) struct Queue {
+    copies: [PathBuf; 2],
+    /// Has the place of the last record that was saved. It lies outside both, and so shows their loss.
+    last_place: PathBuf,
+}
+
+/// What a start finds.
+pub(crate) struct Found {
+    /// In their order.
+    pub records: Vec<Queued>,
+    pub progress: Progress,
+    /// Whether a record is in neither copy.
+    pub has_lost: bool,
+}
 
 impl Queue {
     pub fn of(folder: &Folder) -> Queue {
-        Queue(folder.identity().join("records"))
+        Queue {
+            copies: [folder.identity(), folder.path().join("state")].map(|it| it.join("records")),
+            last_place: folder.identity().join("last-record"),
+        }
     }
 
-    /// In their order, with none for a file that cannot be read. That is left for the operator.
-    pub fn load(&self) -> (Vec<Option<Queued>>, Progress) {
-        let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
+    /// Takes each record from a copy that has it. A file that is damaged in both is left for the operator.
+    pub fn load(&self) -> Found {
+        let progress = self.copies.iter().filter_map(|it| read(&it.join(PROGRESS)));
+        let progress = progress.reduce(Progress::later).unwrap_or_default();
+        let files = self
+            .copies
+            .iter()
+            .flat_map(fs::read_dir)
+            .flatten()
+            .flatten();
         let places =
             BTreeSet::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-        let queued = places.into_iter().map(|it| self.file(it)).map(|file| {
-            let queued = read(&file);
-            (queued.is_none()).then(|| log::error!("{} is damaged", file.display()));
-            queued
-        });
-        let queued = queued.collect();
-        (queued, read(&self.0.join(PROGRESS)).unwrap_or_default())
+        let (mut records, mut has_lost) = (Vec::new(), false);
+        // A copy that is old may still have earlier ones. If that record is gone, these are of a new chain.
+        let first = places.get(&progress.first_place()).copied().unwrap_or(0);
+        for &place in &places {
+            let files = self.files(place);
+            if place < first {
+                files.iter().for_each(|it| drop(fs::remove_file(it)));
+            } else if let Some(queued) = files.iter().find_map(|it| read(it)) {
+                records.push(queued);
+            } else {
+                log::error!("{} is damaged", files[0].display());
+                has_lost = true;
+            }
+        }
+        if read::<u64>(&self.last_place) > places.last().copied() {
+            has_lost = true;
+            drop(fs::remove_file(&self.last_place));
+        }
+        Found {
+            records,
+            progress,
+            has_lost,
+        }
     }
 
-    /// Returns once it would outlast a power cut.
+    /// Gives each copy the `records` that it lacks.
+    pub fn mend(&self, records: &[Queued]) -> io::Result<()> {
+        for queued in records {
+            let files = self.files(queued.record.place);
+            let mut lacking = files.iter().filter(|it| read(it).as_ref() != Some(queued));
+            lacking.try_for_each(|it| write_synced(it, queued))?;
+        }
+        Ok(())
+    }
+
+    /// Returns once both copies would outlast a power cut.
     pub fn save(&self, queued: &Queued) -> io::Result<()> {
-        create_private_folder(&self.0)?;
-        sync(&self.0.join(".."))?;
-        replace_file(&self.file(queued.record.place), &checked(queued))
+        let files = self.files(queued.record.place);
+        let saved = files.iter().try_for_each(|it| write_synced(it, queued));
+        // The next record may get another place, and must not follow this one at the next start.
+        saved.inspect_err(|_| files.iter().for_each(|it| drop(fs::remove_file(it))))?;
+        drop(write_unsynced(&self.last_place, &queued.record.place));
+        Ok(())
     }
 
     /// Syncs nothing, since the run's outcome would wait. Base camp's answers make up for what is lost of it.
     pub fn note(&self, progress: Progress, forgotten: &[u64]) -> io::Result<()> {
-        let new = self.0.join(PROGRESS).with_extension("new");
-        let noted = create_private(&new).and_then(|mut it| it.write_all(&checked(&progress)));
-        let noted = noted.and_then(|()| fs::rename(new, self.0.join(PROGRESS)));
-        (forgotten.iter()).for_each(|&place| drop(fs::remove_file(self.file(place))));
-        noted
+        let noted = self
+            .copies
+            .each_ref()
+            .map(|it| write_unsynced(&it.join(PROGRESS), &progress));
+        let files = forgotten.iter().flat_map(|&place| self.files(place));
+        files.for_each(|it| drop(fs::remove_file(it)));
+        noted.into_iter().collect()
     }
 
-    fn file(&self, place: u64) -> PathBuf {
-        self.0.join(place.to_string())
+    fn files(&self, place: u64) -> [PathBuf; 2] {
+        self.copies.each_ref().map(|it| it.join(place.to_string()))
     }
+}
+
+fn write_synced(file: &Path, queued: &Queued) -> io::Result<()> {
+    let folder = file.with_file_name("");
+    create_private_folder(&folder)?;
+    sync(&folder.join(".."))?;
+    replace_file(file, &checked(queued))
+}
+
+fn write_unsynced(file: &Path, value: &impl Serialize) -> io::Result<()> {
+    let new = file.with_extension("new");
+    create_private(&new)?.write_all(&checked(value))?;
+    fs::rename(new, file)
 }
 
 fn checked(value: &impl Serialize) -> Vec<u8> {
@@ -66,5 +137,6 @@ fn checked(value: &impl Serialize) -> Vec<u8> {
 fn read<T: DeserializeOwned>(file: &Path) -> Option<T> {
     let bytes = fs::read(file).ok()?;
     let (sum, bytes) = bytes.split_first_chunk()?;
-    (crc32fast::hash(bytes).to_le_bytes() == *sum).then(|| postcard::from_bytes(bytes).ok())?
+    (crc32fast::hash(bytes).to_le_bytes() == *sum).then_some(())?;
+    postcard::from_bytes(&[bytes, &MISSING_FIELDS].concat()).ok()
 }

@@ -309,7 +309,7 @@ impl Handlers {
                 true
             }
             Notification::Event(Event::Window(heard)) => self.hear_window(*heard).is_some(),
-            Notification::Event(Event::KeysAdvanced) => {
+            Notification::Event(Event::KeysAdvanced) | Notification::Fixed => {
                 self.offer_report();
                 false
             }
@@ -362,6 +362,7 @@ impl Handlers {
         }
         status.alarms.extend(self.clock_alarm());
         status.alarms.extend(self.lost_records());
+        status.alarms.extend(self.uncopied_records());
         status.alarms.extend(self.server_alarms.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
         if self.journal.borrow_mut().log_status(&status) {

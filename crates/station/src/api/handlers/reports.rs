@@ -24,9 +24,12 @@ use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 use crate::fleet::random_secret;
 use crate::store::Queue;
+use crate::uptime::Uptime;
 
-/// The windows that wait for a gateway, and those in one answer.
-const KEPT_WINDOWS: usize = 16;
+/// Windows wait for a gateway while they take no more than this, which is over a day of 800 rovers' 128 bytes.
+const KEPT_BYTES: usize = 32 << 20;
+/// However small they are, it keeps no more than the second, and however large, no fewer than the first.
+const KEPT_WINDOWS: [usize; 2] = [16, 1024];
 const WINDOWS_A_PAGE: usize = 4;
 
 /// For so long, what a client has said goes before the radio's fix and the battery's file.
@@ -38,18 +41,29 @@ pub(super) struct Reports {
     /// Held from a record's admission until it is added.
     saving: Arc<Mutex<()>>,
     windows: RefCell<VecDeque<Window>>,
-    position: Cell<Option<(Position, Timestamp)>>,
-    battery: Cell<Option<(u8, Timestamp)>>,
+    /// The last window that has made way.
+    dropped: Cell<Option<Run>>,
+    position: Cell<Option<(Position, Uptime)>>,
+    /// A level is dropped once either clock calls it old.
+    battery: Cell<Option<(u8, Uptime, Timestamp)>>,
 }
 
 impl Reports {
     fn open(folder: &Folder, station: StationId) -> anyhow::Result<Reports> {
         let queue = Queue::of(folder);
-        let (saved, progress) = queue.load();
-        let (is_damaged, saved) = (saved.contains(&None), saved.into_iter().flatten());
-        let mut reporter = Reporter::new(station, *random_secret()?, saved.collect(), progress);
-        reporter.has_lost |= is_damaged;
+        let found = queue.load();
+        let records = found.records.clone();
+        let mut reporter = Reporter::new(station, *random_secret()?, found.records, found.progress);
+        reporter.has_lost |= found.has_lost;
+        if !records.is_empty() {
+            let queue = queue.clone();
+            std::thread::Builder::new().spawn(move || {
+                (queue.mend(&records))
+                    .unwrap_or_else(|it| log::error!("some records have one copy: {it}"));
+            })?;
+        }
         Ok(Reports {
+            dropped: Cell::default(),
             reporter: reporter.into(),
             queue,
             saving: Arc::default(),
@@ -91,8 +105,13 @@ impl Handlers {
     }
 
     pub(super) fn lost_records(&self) -> Option<String> {
-        let alarm = "a file of identity/records was damaged or missing when the station started: send again each record that is `unknown`, remove any damaged file, and restart once none waits";
+        let alarm = "a record was damaged or missing in both identity/records and state/records when the station started: send again each record that is `unknown`, remove any damaged file, and restart once none waits";
         (self.reports.get()?.reporter.borrow().has_lost).then(|| alarm.to_owned())
+    }
+
+    pub(super) fn uncopied_records(&self) -> Option<String> {
+        let alarm = "the rover will soon forget delivered records that no backup has, and base camp's history will then be their only copy: run `quiet-mesh backup` there, to another disk";
+        (self.reports.get()?.reporter.borrow().needs_backup()).then(|| alarm.to_owned())
     }
 
     /// Gives the node a fresh report for its next window.
@@ -125,7 +144,8 @@ impl Handlers {
         ];
         let position = positions.into_iter().flatten().min_by_key(|it| it.0);
         let (told, gauge) = (reports.battery.get(), self.batteries.borrow().own);
-        let told = told.filter(|it| gauge.is_none() || age_s(it.1) < TOLD_S);
+        let by_wall = |at| Timestamp::now().duration_since(at).as_secs();
+        let told = told.filter(|it| age_s(it.1) < TOLD_S && by_wall(it.2) < TOLD_S.into());
         let (has_clock_alarm, state) = (self.clock_alarm().is_some(), self.shared.lock());
         let node = state.node.status();
         Condition {
@@ -142,6 +162,7 @@ impl Handlers {
                 node.recovering && state.has_lost_store,
                 state.announcement_error.is_some() || state.shut_out.is_some(),
                 reports.reporter.borrow().has_lost,
+                reports.reporter.borrow().needs_backup(),
             ]),
             waiting: 0,
         }
@@ -160,7 +181,11 @@ impl Handlers {
         let (run, mut windows) = (heard.run, reports.windows.borrow_mut());
         windows.retain(|it| it.run < run);
         if !heard.reports.is_empty() {
-            (windows.len() == KEPT_WINDOWS).then(|| windows.pop_front());
+            let window_bytes = fleet.rovers() * fleet.class().report_row_len();
+            let [least, most] = KEPT_WINDOWS;
+            while windows.len() >= (KEPT_BYTES / window_bytes).clamp(least, most) {
+                reports.dropped.set(windows.pop_front().map(|it| it.run));
+            }
             let reports = heard.reports;
             windows.push_back(Window { run, reports });
         }
@@ -179,8 +204,16 @@ impl Handlers {
     async fn save_record(&self, key: String, data: Vec<u8>) -> Result<bool, Failure> {
         let reports = self.reports()?.0.clone();
         let turn = reports.saving.clone().lock_owned().await;
-        let run = self.shared.lock().node.keys().run();
-        let Some(queued) = reports.reporter.borrow().admit(key, data, run)? else {
+        let (run, has_clock) = {
+            let state = self.shared.lock();
+            (state.node.keys().run(), state.in_step)
+        };
+        let admit = if has_clock {
+            Reporter::admit
+        } else {
+            Reporter::admit_undated
+        };
+        let Some(queued) = admit(&reports.reporter.borrow(), key, data, run)? else {
             return Ok(true);
         };
         if let Some(it) = self.shared.lock().shut_out_of_next_run() {
@@ -227,13 +260,13 @@ impl Handlers {
     }
 
     pub(super) fn set_condition(&self, position: Option<Position>, battery: Option<u8>) -> Answer {
-        let (reports, now) = (self.reports()?.0, Timestamp::now());
+        let (reports, now) = (self.reports()?.0, Uptime::now());
         reports
             .position
             .update(|last| position.map(|it| (it, now)).or(last));
         reports
             .battery
-            .update(|last| battery.map(|it| (it, now)).or(last));
+            .update(|last| battery.map(|it| (it, now, Timestamp::now())).or(last));
         self.offer_report();
         Ok(Response::json(&json!({})))
     }
@@ -250,7 +283,11 @@ impl Handlers {
                 .filter(|it| it.run >= from)
                 .take(WINDOWS_A_PAGE);
             let windows = windows.cloned().collect();
-            Ok(Windows { camp, windows })
+            Ok(Windows {
+                camp,
+                windows,
+                dropped: reports.dropped.get(),
+            })
         };
         let found = self.watch(wait, look, |it| !it.windows.is_empty()).await?;
         Ok(Response::json(&found))
@@ -267,8 +304,8 @@ impl Handlers {
     }
 }
 
-fn age_s(since: Timestamp) -> u32 {
-    Timestamp::now().duration_since(since).as_secs_f64() as u32
+fn age_s(since: Uptime) -> u32 {
+    since.elapsed().as_secs_f64() as u32
 }
 
 fn not_saved(why: impl std::fmt::Display) -> Failure {
