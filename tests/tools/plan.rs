@@ -208,6 +208,7 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
     let chosen = &folder.plan("canyon --region europe --radio lr2021")["run"];
     assert_eq!(chosen["reach"]["attenuator_db"], 0.0);
     assert_eq!(chosen["relay"]["europe"]["is_kept"], true);
+    assert_eq!(plans[0]["recommended_modem_radio"], "sx1262-fsk");
     let names = plans.map(|it| it["recommended_radio"].clone());
     assert_eq!(names, ["nrf54l15", "lr2021", "sx1262-sf5"]);
 }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, StationId, Timing};
+use quiet_mesh_radio::modem::{BAUD, least_turnaround};
 use quiet_mesh_scenario::placer::{Kit, Part};
 use quiet_mesh_scenario::{FenceDuty, PowerDraw, RadioProfile, Scenario, Stop};
 use quiet_mesh_sim::player::setup;
@@ -29,6 +30,8 @@ pub struct RunCost {
     /// From one run's start to the next.
     pub cycle_seconds: f64,
     pub fits_period: bool,
+    /// The `turnaround_slots` with which a serial modem keeps its pace, if any will do.
+    pub modem_turnaround_slots: Option<u64>,
     pub reach: Option<RadioReach>,
     /// Behind a fence a rover's radio follows what it hears, so this takes a run that was played.
     pub rover: Option<StationCost>,
@@ -169,6 +172,7 @@ impl RunCost {
             retry_seconds: timing.retry_seconds(),
             cycle_seconds: timing.period_ns as f64 / 1e9,
             fits_period: timing.deadline_seconds() <= class.period_s as f64,
+            modem_turnaround_slots: least_turnaround(&timing, BAUD),
             reach,
             rover: cost(&rovers, None),
             relay: cost(&relays, kit),

@@ -21,6 +21,12 @@ pub struct RadioOption {
     pub obstacle: Option<String>,
 }
 
+impl RadioOption {
+    pub(crate) fn suits_a_modem(&self) -> bool {
+        (self.cost.as_ref()).is_some_and(|it| it.modem_turnaround_slots.is_some())
+    }
+}
+
 /// What a fleet would cost with a fence, or with none on one schedule.
 #[derive(Serialize)]
 pub struct FenceOption {
@@ -82,8 +88,11 @@ pub(crate) fn radios(
 }
 
 /// The radio that takes the least energy. In Europe, any that keeps its limits comes first.
-pub(crate) fn cheapest(radios: &[RadioOption], in_europe: bool) -> Option<&'static str> {
-    let priced = radios.iter().filter_map(|it| {
+pub(crate) fn cheapest<'a>(
+    radios: impl IntoIterator<Item = &'a RadioOption>,
+    in_europe: bool,
+) -> Option<&'static str> {
+    let priced = radios.into_iter().filter_map(|it| {
         let cost = it.cost.as_ref()?;
         Some(((in_europe && !cost.keeps_limits(), cost.price()?), it.name))
     });

@@ -45,6 +45,8 @@ pub struct PlanReport {
     pub obstacle_to_apertures: Option<String>,
     /// Of the radios that can be bought and that serve, the one that takes the least energy.
     pub recommended_radio: Option<&'static str>,
+    /// The same, of those whose pace a serial modem can keep.
+    pub recommended_modem_radio: Option<&'static str>,
     /// The rovers down in `commits` and `splits`.
     pub down: usize,
     pub commits: Option<Commits>,
@@ -140,6 +142,10 @@ impl PlanReport {
             recommended_schedule: grounded.default_schedule(),
             obstacle_to_apertures: grounded.obstacle_to_apertures(),
             recommended_radio: options::cheapest(&radios, in_europe),
+            recommended_modem_radio: options::cheapest(
+                radios.iter().filter(|it| it.suits_a_modem()),
+                in_europe,
+            ),
             radios,
             down,
             commits: Commits::of(&trials),

@@ -14,6 +14,9 @@ const NO_RADIO_HIDES: &str = "No known packet radio hides the shape. Covers need
     a collision for silence, and on real ones powers add. For those, --channel sinr lays a fence that \
     counts the rovers and does not hide them.";
 
+const NEEDS_A_PORT: &str =
+    "It is too fast for a serial modem, so the station needs a port to the radio's own processor.";
+
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let own = &report.run;
     let name = own.name.unwrap_or("one of its own");
@@ -29,8 +32,11 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
 
 /// The radio to choose, and where it is legal.
 pub(super) fn advice(report: &PlanReport) -> String {
-    let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
-    let Some(cost) = costs.find(|it| it.name == report.recommended_radio) else {
+    let cost_on = |name| {
+        let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
+        costs.find(|it| it.name == name)
+    };
+    let Some(cost) = cost_on(report.recommended_radio) else {
         return format!(
             "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna), and as far as is asked of a relay.",
             report.range_m, report.antenna_m
@@ -45,9 +51,26 @@ pub(super) fn advice(report: &PlanReport) -> String {
         _ => "It keeps the limits of the United States, and none of them keeps Europe's.",
     };
     let (name, air) = (cost.name.unwrap_or_default(), duration(cost.air_seconds));
+    let modem = match cost_on(report.recommended_modem_radio) {
+        Some(it) if it.name == cost.name => format!("It suits a serial modem{}.", turnaround(it)),
+        Some(it) => format!(
+            "{NEEDS_A_PORT} For `station --modem`, take --radio {}{}.",
+            it.name.unwrap_or_default(),
+            turnaround(it)
+        ),
+        None => NEEDS_A_PORT.to_owned(),
+    };
     format!(
-        "Recommended: --radio {name}, with a run of {air}. It takes the least energy of those that fit. {legal}"
+        "Recommended: --radio {name}, with a run of {air}. It takes the least energy of those that fit. {legal} {modem}"
     )
+}
+
+fn turnaround(cost: &RunCost) -> String {
+    let own = cost.radio.turnaround_slots;
+    let more = cost.modem_turnaround_slots.filter(|&it| it > own);
+    more.map_or(String::new(), |it| {
+        format!(", with `turnaround_slots = {it}` in `class.radio`")
+    })
 }
 
 /// What gives the relays their reach, where that is legal, and what to buy.

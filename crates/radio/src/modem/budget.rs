@@ -46,16 +46,23 @@ pub fn least_baud(timing: &Timing, turnaround: u64) -> Option<u64> {
     Some(least)
 }
 
+/// The least `turnaround_slots`, from the class's own on, with which a line of this rate keeps up.
+pub fn least_turnaround(timing: &Timing, baud: u32) -> Option<u64> {
+    let suffices = |&slots: &u64| {
+        timing.timetable.is_none() || least_baud(timing, slots).is_some_and(|it| it <= baud.into())
+    };
+    (timing.turnaround_slots..=timing.turnaround_slots.max(64)).find(suffices)
+}
+
 /// Why a line of this rate cannot carry a fence, and what would.
 pub fn shortfall(timing: &Timing, baud: u32) -> Option<String> {
-    let suffices = |&slots: &u64| least_baud(timing, slots).is_some_and(|it| it <= baud.into());
-    let own = timing.turnaround_slots;
-    if timing.timetable.is_none() || suffices(&own) {
+    let (own, least) = (timing.turnaround_slots, least_turnaround(timing, baud));
+    if least == Some(own) {
         return None;
     }
     let cures = [
         least_baud(timing, own).map(|it| format!("--baud {it} or more")),
-        ((own..=64).find(suffices)).map(|it| format!("`turnaround_slots = {it}` in `class.radio`")),
+        least.map(|it| format!("`turnaround_slots = {it}` in `class.radio`")),
         Some("a slower radio".into()),
     ];
     let cures = Vec::from_iter(cures.into_iter().flatten()).join(", or ");

@@ -16,7 +16,7 @@ use mio_serial::SerialStream;
 use quiet_mesh_core::{Run, StationId, Time};
 
 use self::backlog::Backlog;
-pub use self::budget::{least_baud, shortfall};
+pub use self::budget::{least_baud, least_turnaround, shortfall};
 use self::gpsd::Gpsd;
 use self::line::{FromModem, ToModem};
 use crate::{Address, Driver, Fix, Host, LinkState, PublicFleet, Radio};

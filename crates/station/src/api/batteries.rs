@@ -96,9 +96,10 @@ fn percent(file: &Path) -> io::Result<u8> {
         File::open(file)?.take(64).read_to_string(&mut text)?;
     }
     let level = text.trim().parse::<f32>().ok();
-    let level = level.filter(|it| (0.0..=100.0).contains(it));
-    (level.map(|it| it as u8))
-        .ok_or_else(|| io::Error::other("it must hold a number from 0 to 100"))
+    // A gauge that is new to its cell reads a little over full. A share, such as 0.87, would pass for a flat battery.
+    let level = level.filter(|&it| it == 0.0 || (1.0..=110.0).contains(&it));
+    (level.map(|it| (it as u8).min(100)))
+        .ok_or_else(|| io::Error::other("it must hold a percentage, such as 87"))
 }
 
 #[cfg(test)]
@@ -121,8 +122,13 @@ mod tests {
         let (folder, mut batteries) = (tempfile::tempdir().unwrap(), Batteries::default());
         batteries.measure(folder.path());
         assert!(batteries.own.is_none() && batteries.fault.is_none());
-        let good = [("87\n", Some(87)), ("19.9", Some(19)), ("0", Some(0))];
-        let bad = ["", "101", "-1", "NaN", "full"].map(|text| (text, None));
+        let good = [
+            ("87\n", Some(87)),
+            ("19.9", Some(19)),
+            ("0", Some(0)),
+            ("104", Some(100)),
+        ];
+        let bad = ["", "0.87", "3700", "-1", "NaN", "full"].map(|text| (text, None));
         for (text, level) in good.into_iter().chain(bad) {
             std::fs::write(folder.path().join(FILE), text).unwrap();
             batteries.measure(folder.path());

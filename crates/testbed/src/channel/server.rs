@@ -223,8 +223,15 @@ impl Channel {
             return Ok(());
         };
         let (registry, conductor) = (self.poll.registry(), &mut self.conductor);
-        if newcomer.connection.receive().is_err() {
-            return Ok(());
+        // Bytes that are left in the socket raise no second event.
+        loop {
+            let Ok(received) = newcomer.connection.receive() else {
+                return Ok(());
+            };
+            let is_flooding = newcomer.connection.buffers().0.len() > 2 * wire::MAX_SMALL_MESSAGE;
+            if received != Received::Part || is_flooding {
+                break;
+            }
         }
         let stranger = |error| (None, format!("not a station: it sent {error}"));
         let input = newcomer.connection.buffers().0;

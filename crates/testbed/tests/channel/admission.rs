@@ -161,6 +161,15 @@ fn all_but_the_first() -> (Site, Running, Vec<Station>) {
 }
 
 #[test]
+fn a_first_message_of_the_greatest_length_gets_its_answer() {
+    let config = config();
+    let _channel = Running::start(&config);
+    let length = wire::MAX_SMALL_MESSAGE;
+    let message = [&(length as u32).to_le_bytes()[..], &vec![0xff; length]].concat();
+    assert!(send(&config.dir.join(Address::SOCKET), &message, false).contains("not a station"));
+}
+
+#[test]
 fn bad_bytes_cost_only_their_own_connection() {
     let (config, mut channel, stations) = all_but_the_first();
     channel.control.release().unwrap();
