@@ -68,7 +68,7 @@ class Day:
     def changes(self) -> Iterator[tuple[int, list[str]]]:
         """The run after which each is made: in the break, with most rovers off, and with all on."""
         yield self.eighth[2], ["retire", f"id:{self.early[0]}"]
-        yield self.eighth[4] + 1, ["stolen", f"id:{self.late[-1]}"]
+        yield self.eighth[4] + 1, ["stolen", f"id:{self.late[-1]}", "--no-wait"]
         yield self.eighth[7], ["season"]
 
 

@@ -154,13 +154,15 @@ class Crew:
                 await start(kind, station, [kind, FLEET, f"id:{station}"])
             case "stolen" | "retire" if present:
                 station = draw.choice(present)
-                await start(kind, station, [kind, FLEET, f"id:{station}"])
+                no_wait = ["--no-wait"] if kind == "stolen" else []
+                await start(kind, station, [kind, FLEET, f"id:{station}", *no_wait])
             case "old-copy" if present:
                 station, copy = draw.choice(present), Path(f"safe/{self.changes}/fleet")
                 shutil.copytree(
                     self.with_key, copy, ignore=shutil.ignore_patterns("epoch-*", "given.json")
                 )
-                await start("stolen", station, ["stolen", copy, f"id:{station}"], is_by_copy=True)
+                words: list[object] = ["stolen", copy, f"id:{station}", "--no-wait"]
+                await start("stolen", station, words, is_by_copy=True)
             case "rename" if free:
                 name = f"name-{draw.getrandbits(16)}"
                 await start(kind, None, [kind, FLEET, f"id:{draw.choice(free).id}", name])
@@ -234,7 +236,9 @@ class Crew:
                 )
             # What befell the station during a wait is no reason to give the change up.
             errand.has_waited |= bool(errand.awaited)
-            if told or not (errand.awaited or (errand.has_waited and "is silent" in errors)):
+            # Any later change would carry a theft that is listed, so the crew sees that through.
+            is_owed = "is listed as stolen" in errors or errand.has_waited and "is silent" in errors
+            if told or not (errand.awaited or is_owed):
                 self.open.remove(errand)
 
         errand.awaited, errand.change["since"] = None, self.site.at
@@ -297,6 +301,9 @@ class Crew:
                 return dict(json.loads(out.splitlines()[-1])), errors
             if "--share-air" in errors and "--share-air" not in words:
                 return await self.command(change, [*words, "--share-air"], draw, hear)
+            # The crew means the hardware that has the id now, though that is a theft's spare.
+            if spare := re.search(r"say (--joined) (\d+)", errors):
+                return await self.command(change, [*words, *spare.groups()], draw, hear)
             # `provision` refuses to repeat what it has finished.
             if words[0] == "provision" and (whole := Path(f"{words[3]}/roster.json")).exists():
                 return dict(json.loads(whole.read_text())), errors

@@ -192,7 +192,7 @@ def story(survey: Survey, is_away: bool) -> None:
     require(board.cuts >= 6, "the power did not fail")
 
     print(f"Shutting rover {stolen} out, over the air")
-    command("fleet", "stolen", "fleet", stolen, "--via", f"fleet/station-{survey.peer}")
+    command("fleet", "stolen", "fleet", stolen, "--no-wait", "--via", f"fleet/station-{survey.peer}")
     survey.add()
     if is_away:
         command("steer", "air", "cut", survey.own)
@@ -313,7 +313,7 @@ def long_results(survey: Survey) -> None:
         for _ in range(ORDERS_A_RUN):
             command("order", peer, "go", "--timeout", 600)
         if left == 4:
-            command("fleet", "stolen", "fleet", survey.farthest, "--via", peer)
+            command("fleet", "stolen", "fleet", survey.farthest, "--no-wait", "--via", peer)
         survey.play()
     survey.board.restart(survey.board.dump("now"))
     survey.board.tell("wait 10000000")

@@ -47,6 +47,7 @@ pub(crate) struct Papers {
     table_history: TableHistory,
     timetable: Vec<u8>,
     reports: usize,
+    rests: Vec<quiet_mesh_core::Rest>,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -61,6 +62,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
         terrain: Some(outfit.terrain),
         announcement: outfit.announcement,
         rest: outfit.rest,
+        rests: outfit.rests,
     };
     let held = vec![papers.save(&store, Some(outfit.keys), outfit.recipient)?];
     papers.fleet(outfit.id, catalog)?;
@@ -106,7 +108,7 @@ impl Papers {
         let fleet = it
             .fleet(algorithm?, Some(layout.into()))?
             .with_table_history(self.table_history)
-            .resting(self.rest, &[]);
+            .resting(self.rest, &self.rests);
         let roams = fleet.is_rover(id) && fleet.index_of(id).is_none();
         Ok(roams.then_some(fleet).ok_or(ONLY)?)
     }
@@ -116,8 +118,8 @@ impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
         let mut bytes = bytes.ok_or("an epoch is lost")?;
-        bytes.reserve_exact(7);
-        bytes.extend([0; 7]);
+        bytes.reserve_exact(8);
+        bytes.extend([0; 8]);
         let mut papers: Papers = postcard::from_bytes(&bytes)?;
         // Earlier releases stated no period, but kept it in the link.
         let period = Stated::period(self.link.start.period_ns / 1_000_000_000);
@@ -178,6 +180,7 @@ impl Identity {
             terrain: self.held.iter().find_map(patched),
             announcement,
             rest: trailer.rest,
+            rests: trailer.rests,
             table_history: trailer.table_history,
             timetable: trailer.timetable,
             reports: trailer.reports,

@@ -77,7 +77,7 @@ def test_an_order_outlasts_the_gateway_and_the_rover_s_disk(camp: Camp) -> None:
     camp.kill("1")
     assert "queued" in post(camp, url, key="stolen")
     until(lambda: camp.play(station=0) and "Carried" in camp.get(url))
-    camp.run(f"fleet stolen fleet 1 --via {ROVER}")
+    camp.run(f"fleet stolen fleet 1 --no-wait --via {ROVER}")
     until(lambda: camp.play(station=0) and "Withdrawn" in camp.get(url))
 
 

@@ -16,7 +16,10 @@ fn a_change_warns_if_the_fleet_has_lost_its_quorum_since_the_last_commit() {
         assert!(2 * up > relays, "the command would refuse");
         fleet.stations.retain(|&id, _| id < ROVERS + up);
         fleet.play(2..=3);
-        let output = run(fleet.dir(), &format!("fleet stolen fleet 7 {VIA}"));
+        let output = run(
+            fleet.dir(),
+            &format!("fleet stolen fleet 7 {VIA} --no-wait"),
+        );
         assert!(output.status.success(), "{output:?}");
         String::from_utf8_lossy(&output.stderr).contains("no run can commit this until 1 of")
     };

@@ -13,7 +13,7 @@ const RELAY: usize = ROVERS + 6;
 /// A rover that is added moves the runs to another part of the period.
 #[test]
 fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
-    let (theft, add) = ("stolen fleet 3", "add fleet new.csv");
+    let (theft, add) = ("stolen fleet 3 --no-wait", "add fleet new.csv");
     for changes in [&[theft][..], &[add], &[add, theft, "add fleet more.csv"]] {
         let (mut fleet, mut run) = (in_the_field(), 2);
         fleet.write("new.csv", "x_m,y_m\n10,0\n");
@@ -130,7 +130,7 @@ fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
     fleet.run("provision mesh --out rival --after fleet --over-the-air --first-run 6");
     fleet.give([east], "rival");
     fleet.run(&format!(
-        "fleet stolen fleet {} --via fleet/station-{west}",
+        "fleet stolen fleet {} --via fleet/station-{west} --no-wait",
         east ^ 1
     ));
     fleet.play(4..=7);

@@ -177,7 +177,7 @@ fn a_rover_whose_retirement_a_theft_has_dropped_comes_back_with_no_old_announcem
         fleet.give([1], "wrong");
         fleet.play(1..=3);
         fleet.run("steer air cut 0");
-        fleet.run("fleet stolen fleet 3 --via fleet/station-1");
+        fleet.run("fleet stolen fleet 3 --via fleet/station-1 --no-wait");
         fleet.play(4..=9);
         assert!(fleet.alarms(0).contains("cannot join"));
         fleet.restart(0);

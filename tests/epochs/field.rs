@@ -39,8 +39,11 @@ fn fielded(mut fleet: Fleet) -> Fleet {
 }
 
 impl Fleet {
+    /// Gives a command via station 0, and returns once it is handed over. The clock is held meanwhile.
     pub fn change(&self, line: &str) -> Value {
-        crate::common::json(self.dir(), &format!("fleet {line} {VIA}"))
+        let would_wait = line.starts_with("stolen") && !line.contains("-wait");
+        let no_wait = if would_wait { " --no-wait" } else { "" };
+        crate::common::json(self.dir(), &format!("fleet {line} {VIA}{no_wait}"))
     }
 
     fn announcement_len(&self, change: &Value) -> u64 {
@@ -277,7 +280,7 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
 }
 
 #[test]
-fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
+fn a_move_is_repeated_in_announcements_whether_or_not_every_rover_has_followed() {
     let mut fleet = in_the_field();
     let ground = fleet.dir().join("ground.csv");
     fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
@@ -288,9 +291,9 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     fleet.switch_on(7);
     let is_back = |run| fleet.result(0, run)["count"] == ROVERS - 1;
     let run = fleet.play_until(run + 1..run + 20, is_back);
-    let short = fleet.change("stolen fleet 4");
-    assert!(fleet.announcement_len(&short) + 250 < fleet.announcement_len(&long));
-    fleet.see_through(run + 1, &short);
+    let later = fleet.change("stolen fleet 4");
+    assert!(fleet.announcement_len(&later) >= fleet.announcement_len(&long));
+    fleet.see_through(run + 1, &later);
 }
 
 #[test]
@@ -302,7 +305,10 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     fleet.play_through(run + 1);
     let last = fleet.change("move fleet --ground on.csv");
     fleet.play(run + 2..=last["first_run"].as_u64().unwrap());
-    let theft = crate::common::json(fleet.dir(), "fleet stolen fleet 3 --via fleet/station-7");
+    let theft = crate::common::json(
+        fleet.dir(),
+        "fleet stolen fleet 3 --via fleet/station-7 --no-wait",
+    );
     assert_eq!(theft["changes"]["retired"], json!([3]));
 
     // The scenario as 0.9.0 kept it, with the rovers where they began.
@@ -370,7 +376,7 @@ fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_
 #[test]
 fn a_command_that_died_before_it_told_the_station_of_its_change_is_finished_by_the_next() {
     let fleet = in_the_field();
-    let (theft, lost) = ("fleet stolen fleet 3", "fleet/station-5");
+    let (theft, lost) = ("fleet stolen fleet 3 --no-wait", "fleet/station-5");
     wait_until(|| fleet.status(5)["last_run"] == 1);
     fleet.run(&format!("{theft} --via {lost}"));
     fleet.run("steer air cut 5");
@@ -384,7 +390,7 @@ fn a_command_that_died_before_it_told_the_station_of_its_change_is_finished_by_t
 #[test]
 fn the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
     let fleet = in_the_field();
-    fleet.run("fleet stolen fleet 3 --via fleet/station-8");
+    fleet.run("fleet stolen fleet 3 --via fleet/station-8 --no-wait");
     fleet.run("steer air cut 8 9 10 11 12");
     fleet.play(2..=5);
     let [small, large] = [9, 0].map(|id| fleet.status(id)["epoch"].take());
@@ -414,7 +420,7 @@ fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so
     );
     let changes = [
         format!("replace fleet {last} --dry-run"),
-        format!("stolen fleet {ROVERS}"),
+        format!("stolen fleet {ROVERS} --no-wait"),
     ];
     assert_eq!(changes.map(warns), [false, true]);
 }
@@ -444,7 +450,7 @@ fn a_relay_shows_who_has_the_vote() {
     for (id, run) in (3..ROVERS).zip((2..).step_by(3)) {
         wait_until(|| fleet.status(ROVERS)["last_run"] == run - 1);
         fleet.run(&format!(
-            "fleet stolen fleet {id} --via fleet/station-{ROVERS}"
+            "fleet stolen fleet {id} --via fleet/station-{ROVERS} --no-wait"
         ));
         fleet.play(run..=run + 2);
     }
@@ -512,7 +518,11 @@ fn a_lone_rover_opens_the_rows_of_a_night_with_two_thefts_and_a_new_field() {
     fleet.stations.retain(|&id, _| id >= ROVERS);
     fleet.change_scenario(|it| it.algorithms.insert(0, "max".into()));
     let mut run = 2;
-    for (epoch, line) in (1..).zip(["apply fleet mesh", "stolen fleet 3", "stolen fleet 4"]) {
+    for (epoch, line) in (1..).zip([
+        "apply fleet mesh",
+        "stolen fleet 3 --no-wait",
+        "stolen fleet 4 --no-wait",
+    ]) {
         fleet.run(&format!("fleet {line} --via fleet/station-{ROVERS}"));
         let has_begun = |_| fleet.status(ROVERS)["last_commit"]["epoch"] == epoch;
         run = 1 + fleet.play_until(run..run + 8, has_begun);
@@ -524,4 +534,24 @@ fn a_lone_rover_opens_the_rows_of_a_night_with_two_thefts_and_a_new_field() {
     fleet.play_through(run + 1);
     let result = fleet.result(0, run + 1);
     assert_eq!([&result["sum"], &result["season_sum"]], [1, 255]);
+}
+
+#[test]
+fn an_image_from_before_a_move_catches_up_over_the_air() {
+    let mut fleet = in_the_field();
+    fleet.copy("fleet/station-7", "image");
+    let place = fleet.scenario().stations[ROVERS].place;
+    let survey = format!("id,x_m,y_m\n{ROVERS},{},{}\n", place.x_m + 2.0, place.y_m);
+    fleet.write("built.csv", &survey);
+    let run = fleet.see_through(2, &fleet.change("move fleet --built built.csv"));
+    let run = fleet.see_through(run + 1, &fleet.change("stolen fleet 3"));
+    fleet.stations.remove(&7);
+    fleet.erase("fleet/station-7");
+    fleet.rename("image", "fleet/station-7");
+    fleet.switch_on(7);
+    let is_out = || fleet.alarms(7).contains("has missed the epoch");
+    fleet.play_until(run + 1..run + 20, |run| {
+        is_out() || fleet.result(0, run)["count"] == json!(ROVERS - 1)
+    });
+    assert!(!is_out(), "the image stays out");
 }

@@ -106,12 +106,13 @@ fn a_station_that_knows_that_it_has_missed_a_ground_is_silent_until_it_has_it() 
     let ground = "line,x_m,y_m,width_m\n0,0,0,50\n0,660,0,50\n";
     std::fs::write(fleet.dir().join("mesh/ground.csv"), ground).unwrap();
     fleet.make("missed", "fleet", 1, AIR);
-    // Every station seems to have followed, so the later epoch leaves the ground out.
+    // Up to 0.15.0 a later epoch left the ground out, if every station seemed to have followed.
+    let mut roster: serde_json::Value =
+        serde_json::from_str(&fleet.dir.read("missed/roster.json")).unwrap();
+    roster["ledger"]["moved"].take();
+    fleet.write("missed/roster.json", &roster.to_string());
     let missed = OperatorFolder::open(&fleet.dir().join("missed")).unwrap();
-    let changes = RosterChanges {
-        have_all_followed: true,
-        ..Default::default()
-    };
+    let changes = RosterChanges::default();
     let (mut later, site) = (missed.roster.clone(), missed.site().unwrap());
     later.first_run = 2;
     let (later, out) = (

@@ -122,9 +122,13 @@ fn a_repeat_finishes(model: &Fleet, change: &str, check: impl Fn(&[Roster]) + Sy
 
 #[test]
 fn a_relay_s_theft_makes_one_spare() {
-    a_repeat_finishes(&model(|_| ()), &format!("stolen fleet {ROVERS}"), |held| {
-        assert!(held.len() == 1 && held[0].joined.keys().eq([&(ROVERS as u16)]));
-    });
+    a_repeat_finishes(
+        &model(|_| ()),
+        &format!("stolen fleet {ROVERS} --no-wait"),
+        |held| {
+            assert!(held.len() == 1 && held[0].joined.keys().eq([&(ROVERS as u16)]));
+        },
+    );
 }
 
 #[test]

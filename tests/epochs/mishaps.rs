@@ -1,5 +1,7 @@
 //! An operator who drafts, is interrupted, and works from copies of any age, at random.
 
+use quiet_mesh_core::Catalog;
+use quiet_mesh_station::{Folder, fleet_of};
 use rand::prelude::*;
 
 use crate::field::{VIA, in_the_field};
@@ -40,7 +42,15 @@ impl Operator {
     fn shut_out(&mut self) {
         let id = self.rng.random_range(STAYING..ROVERS + 2);
         let verb = *["stolen", "replace"].choose(&mut self.rng).unwrap();
-        let line = format!("{verb} {} {id}", self.copy());
+        let mut line = format!("{verb} {} {id}", self.copy());
+        if verb == "stolen" {
+            let folder = Folder::of(&self.fleet.dir().join("fleet"), 0);
+            let joined = fleet_of(&folder, &Catalog::default())
+                .unwrap()
+                .1
+                .joined_in(id as u16);
+            line += &format!(" --joined {joined} --no-wait");
+        }
         println!("{line}");
         self.set_aside(&format!("fleet/station-{id}"));
         if self.rng.random() {

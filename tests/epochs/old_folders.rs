@@ -124,13 +124,15 @@ fn a_copy_from_before_an_epoch_by_hand_goes_on_by_hand() {
         "a new operator key",
     );
     assert_eq!(fleet.make("safe/next", "safe/fleet", 8, VIA)["epoch"], 3);
-    assert!(!fleet.has("safe/next/station-3"));
+    // The theft that was refused is still on the list.
+    assert!(!fleet.has("safe/next/station-3") && !fleet.has("safe/next/station-5"));
+    fleet.stations.remove(&5);
     fleet.refuses("rekey worn --from safe/next", "is replaced in that epoch");
     fleet.give(fleet.stations.keys().copied(), "safe/next");
     fleet.play(7..=8);
-    let run = fleet.see_through(9, &fleet.change("stolen safe/fleet 5"));
+    let run = fleet.see_through(9, &fleet.change("stolen safe/fleet 6"));
     let result = fleet.result(0, run);
-    assert_eq!([&result["count"], &result["season_sum"]], [6, 1000]);
+    assert_eq!([&result["count"], &result["season_sum"]], [5, 1000]);
 }
 
 #[test]

@@ -1,9 +1,6 @@
 //! Known issues of epochs and keys. Each fails at its last assertion, whose words it expects.
 
-use serde_json::json;
-
 use crate::erasure::keys_of;
-use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};
 use crate::succession::AIR;
 
@@ -47,25 +44,4 @@ fn known_issue_a_recovery_waits_for_no_added_rover_that_is_still_off() {
     }
     fleet.play(6..=9);
     assert!(fleet.result(0, 9)["count"] == ROVERS, "every run aborts");
-}
-
-#[test]
-#[should_panic(expected = "the image stays out")]
-fn known_issue_an_image_from_before_a_move_catches_up_over_the_air() {
-    let mut fleet = in_the_field();
-    fleet.copy("fleet/station-7", "image");
-    let place = fleet.scenario().stations[ROVERS].place;
-    let survey = format!("id,x_m,y_m\n{ROVERS},{},{}\n", place.x_m + 2.0, place.y_m);
-    fleet.write("built.csv", &survey);
-    let run = fleet.see_through(2, &fleet.change("move fleet --built built.csv"));
-    let run = fleet.see_through(run + 1, &fleet.change("stolen fleet 3"));
-    fleet.stations.remove(&7);
-    fleet.erase("fleet/station-7");
-    fleet.rename("image", "fleet/station-7");
-    fleet.switch_on(7);
-    let is_out = || fleet.alarms(7).contains("has missed the epoch");
-    fleet.play_until(run + 1..run + 20, |run| {
-        is_out() || fleet.result(0, run)["count"] == json!(ROVERS - 1)
-    });
-    assert!(!is_out(), "the image stays out");
 }

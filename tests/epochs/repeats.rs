@@ -8,32 +8,63 @@ use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
 
 #[test]
-fn a_rover_that_missed_runs_cannot_show_that_a_spare_was_in_none() {
-    for verb in ["stolen", "replace"] {
-        let mut fleet = in_the_field();
-        let line = format!("{verb} fleet {ROVERS}");
-        fleet.change(&line);
-        fleet.stations.remove(&ROVERS);
-        fleet.play(2..=4);
-        fleet.stations.remove(&0);
-        fleet.copy("fleet/epoch-1", "copy");
-        fleet.field_hardware(ROVERS, "copy");
-        fleet.erase("copy");
-        fleet.start_station(ROVERS);
-        fleet.play(5..=8);
-        assert_eq!(fleet.result(1, 8)["relays_down"], json!([]));
-        fleet.stations.remove(&ROVERS);
-        fleet.play_through(9);
-        fleet.start_station(0);
-        fleet.play(10..=12);
-        fleet.result(0, 12);
-        assert_eq!(fleet.change(&line)["epoch"], 2);
+fn no_repeat_shuts_out_a_spare_or_adds_a_rover_while_its_folder_is_still_there() {
+    let replace = format!("replace fleet {ROVERS}");
+    for (line, via) in [(&*replace, 0), ("add fleet new.csv", ROVERS + 1)] {
+        let fleet = in_the_field();
+        fleet.write("new.csv", "x_m,y_m\n300,5\n");
+        let folder = fleet.change(line)["folders"][0].take();
+        fleet.play(2..=5);
+        for _ in 0..2 {
+            fleet.refuses(
+                &format!("fleet {line} --via fleet/station-{via}"),
+                "are still in",
+            );
+        }
+        fleet.erase(folder.as_str().unwrap());
+        assert_eq!(fleet.change(line)["epoch"], 2);
     }
 }
 
 #[test]
+fn a_copy_that_was_made_during_a_wait_says_so_once_and_then_closes_the_next_season() {
+    let fleet = in_the_field();
+    let command = Process::start(
+        fleet.dir(),
+        &format!("fleet season fleet {VIA} --wait"),
+        "log",
+    );
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    drop(command);
+    fleet.play(2..=5);
+    fleet.refuses(&format!("fleet season fleet {VIA}"), "has taken force");
+    fleet.change("season fleet");
+    fleet.play(6..=8);
+    assert_eq!(fleet.status(0)["season"], 2);
+}
+
+#[test]
+fn a_change_that_undoes_the_one_under_way_is_made() {
+    let mut fleet = in_the_field();
+    let run = fleet.see_through(2, &fleet.change("retire fleet 3"));
+    fleet.change("replace fleet 3");
+    let (undo, run) = fleet.change_while_playing(run + 1, "retire fleet 3 --wait");
+    assert_eq!(json!([undo["repeat"], undo["epoch"]]), json!([false, 3]));
+    let most = Vec::from_iter((ROVERS..ROVERS + 9).map(|it| it.to_string()));
+    fleet.change(&format!("voters fleet {}", most.join(",")));
+    let (_, run) = fleet.change_while_playing(run + 1, "voters fleet --all");
+    fleet.play(run + 1..=run + 6);
+    assert_eq!(fleet.status(0)["voters"], fleet.stations.len() - ROVERS);
+}
+
+#[test]
 fn an_epoch_by_hand_gives_out_another_folder_so_no_later_command_is_a_repeat() {
-    for line in [&format!("stolen fleet {ROVERS}"), "replace fleet 3"] {
+    let theft = format!("stolen fleet {ROVERS}");
+    let of_the_spare = format!("{theft} --joined 1");
+    for (line, again) in [
+        (&*theft, &*of_the_spare),
+        ("replace fleet 3", "replace fleet 3"),
+    ] {
         let mut fleet = in_the_field();
         fleet.change(line);
         fleet.stations.retain(|id, _| ![3, ROVERS].contains(id));
@@ -42,7 +73,7 @@ fn an_epoch_by_hand_gives_out_another_folder_so_no_later_command_is_a_repeat() {
         fleet.give(fleet.stations.keys().copied(), "hand");
         fleet.play(5..=7);
         fleet.result(0, 7);
-        assert_eq!(fleet.change(line)["repeat"], false);
+        assert_eq!(fleet.change(again)["repeat"], false);
     }
 }
 
@@ -71,13 +102,19 @@ fn the_theft_of_a_relay_s_spare_is_no_repeat() {
         let second = match names_it {
             true => {
                 fleet
-                    .change_while_playing(2, &format!("{line} --joined 1"))
+                    .change_while_playing(2, &format!("{line} --joined 1 --no-wait"))
                     .0
             }
             false => {
                 fleet.play(2..=4);
                 assert_eq!(fleet.change(&format!("{line} --joined 0"))["repeat"], true);
-                fleet.change(&line)
+                fleet.back_up("other/fleet");
+                fleet.erase("other/fleet/stolen");
+                for copy in ["fleet", "fleet", "other/fleet"] {
+                    let repeat = format!("fleet stolen {copy} {ROVERS} {VIA}");
+                    fleet.refuses(&repeat, "say --joined 1");
+                }
+                fleet.change(&format!("{line} --joined 1"))
             }
         };
         assert_eq!(

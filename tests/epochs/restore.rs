@@ -20,7 +20,9 @@ fn a_retired_rover_s_tally_outlives_every_store() {
         }
         fleet.run(&format!("submit fleet/station-{GONE} --add 1000"));
         fleet.play(1..=2);
-        fleet.run(&format!("fleet stolen fleet {GONE} --via fleet/station-0"));
+        fleet.run(&format!(
+            "fleet stolen fleet {GONE} --via fleet/station-0 --no-wait"
+        ));
         fleet.stations.remove(&GONE);
         fleet.play(3..=7);
         (0..GONE).for_each(|id| assert_eq!(fleet.result(id, 7)["season_sum"], 1255));

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::common::process::Process;
 use crate::common::run;
-use crate::field::{VIA, in_the_field};
+use crate::field::{VIA, in_a_dense_field, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
 use crate::succession::AIR;
 
@@ -51,7 +51,7 @@ fn a_theft_takes_three_runs_though_the_next_commits_another_change() {
         fleet.write("new.csv", "x_m,y_m\n10,0\n");
         let other = fleet.change(other);
         fleet.play_through(2);
-        let line = format!("fleet stolen fleet 3 --via fleet/station-{via} --json");
+        let line = format!("fleet stolen fleet 3 --via fleet/station-{via} --json --no-wait");
         let mut theft = Process::start(fleet.dir(), &line, "log");
         wait_until(|| fleet.dir.read("log").contains("Waiting"));
         fs::remove_file(fleet.dir().join(format!("fleet/station-{via}/api.sock"))).unwrap();
@@ -86,10 +86,10 @@ fn thefts_that_are_reported_between_two_runs_take_force_together() {
 
 #[test]
 fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
-    for other in ["replace fleet 4", "stolen fleet 4"] {
+    for other in ["replace fleet 4", "stolen fleet 4 --no-wait"] {
         let fleet = in_the_field();
         fleet.run(&format!("fleet {other} --via fleet/station-1"));
-        let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3");
+        let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3 --no-wait");
         fleet.play(4..=5);
         assert_eq!(fleet.status(0)["last_commit"]["epoch"], 2);
         assert!(
@@ -104,13 +104,13 @@ fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
 #[test]
 fn nor_one_that_has_spread_late() {
     let fleet = in_the_field();
-    fleet.run("fleet stolen fleet 4 --via fleet/station-1");
+    fleet.run("fleet stolen fleet 4 --via fleet/station-1 --no-wait");
     fleet.run("steer air cut 1");
     fleet.play(2..=4);
     fleet.run("steer air heal");
     fleet.play_through(5);
     wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 1);
-    fleet.change_while_playing(6, "stolen fleet 3");
+    fleet.change_while_playing(6, "stolen fleet 3 --no-wait");
     fleet.play(7..=8);
     assert_eq!(fleet.result(0, 8)["sum"], 255 - 8 - 16);
 }
@@ -169,7 +169,11 @@ fn a_theft_is_signed_again_if_a_run_spreads_its_rival_before_it_is_handed_over()
         fs::create_dir(&out).unwrap();
         let folder = fs::File::open(&out).unwrap();
         folder.lock().unwrap();
-        let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+        let mut theft = Process::start(
+            fleet.dir(),
+            &format!("fleet stolen fleet 3 {VIA} --no-wait"),
+            "log",
+        );
         wait_until(|| {
             let open = fs::read_dir(format!("/proc/{}/fd", theft.0.id())).unwrap();
             (open.flatten()).any(|it| it.path().read_link().is_ok_and(|it| it == out))
@@ -190,7 +194,7 @@ fn a_theft_is_signed_again_if_a_run_spreads_its_rival_before_it_is_handed_over()
 #[test]
 fn a_change_that_another_station_was_given_is_not_undone_by_the_next() {
     let fleet = in_the_field();
-    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.run("fleet stolen fleet 3 --via fleet/station-7 --no-wait");
     fleet.change_while_playing(2, "retire fleet 4");
     assert_eq!(fleet.roster("fleet/epoch-2").retired, [3, 4]);
 }
@@ -244,7 +248,7 @@ fn a_theft_that_loses_beyond_a_break_is_signed_again() {
     let mut loser = Process::start(fleet.dir(), &line, "log");
     wait_until(|| fleet.dir.read("log").contains("is due with"));
     fleet.run("steer air cut 0");
-    fleet.run("fleet stolen fleet 4 --via fleet/station-7");
+    fleet.run("fleet stolen fleet 4 --via fleet/station-7 --no-wait");
     fleet.play(2..=5);
     fleet.run("steer air heal");
     let run = fleet.play_until(6..30, |_| {
@@ -309,7 +313,7 @@ fn a_rover_that_is_cut_off_takes_no_change() {
         fleet.play_through(2);
         assert!(fleet.result(0, 2).is_null());
         fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "cut off");
-        fleet.run("fleet stolen fleet 3 --via fleet/station-1");
+        fleet.run("fleet stolen fleet 3 --via fleet/station-1 --no-wait");
     }
 }
 
@@ -341,4 +345,92 @@ fn a_theft_via_a_station_that_the_change_under_way_retires_changes_nothing() {
     let output = run(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"));
     assert!(String::from_utf8_lossy(&output.stderr).contains("--via another"));
     assert!(!fleet.has("fleet/epoch-2"));
+}
+
+impl Fleet {
+    /// The exit status of `fleet status` for that copy of the operator's folder.
+    fn status_code(&self, copy: &str) -> Option<i32> {
+        let output = run(self.dir(), &format!("fleet status {copy} {VIA}"));
+        output.status.code()
+    }
+}
+
+#[test]
+fn a_theft_that_has_lost_fails_the_status_until_the_next_change_carries_it() {
+    let fleet = in_the_field();
+    fleet.back_up("other/fleet");
+    fleet.run("fleet stolen other/fleet 6 --via fleet/station-5 --no-wait");
+    fleet.run("steer air cut 5");
+    fleet.change("stolen fleet 7");
+    assert_eq!(fleet.status_code("fleet"), Some(1));
+    fleet.play(2..=4);
+    assert_eq!(
+        ["fleet", "other/fleet"].map(|it| fleet.status_code(it)),
+        [0, 1].map(Some)
+    );
+    assert_eq!(fleet.change("status other/fleet")["stolen"], json!([6]));
+    let rename = fleet.change("rename other/fleet 1 Ada");
+    assert_eq!(rename["changes"]["retired"], json!([6]));
+    fleet.play(5..=7);
+    assert_eq!(fleet.status_code("other/fleet"), Some(0));
+    assert!(fleet.result(6, 7).is_null());
+}
+
+#[test]
+fn a_theft_via_a_station_that_has_just_woken_names_the_hardware_of_today() {
+    let mut fleet = in_the_field();
+    fleet.stations.remove(&1);
+    let run = fleet.see_through(2, &fleet.change("replace fleet 3"));
+    fleet.switch_on(1);
+    fleet.refuses(
+        "fleet stolen fleet 3 --via fleet/station-1",
+        "is listed as stolen",
+    );
+    let run = fleet.see_through(run + 1, &fleet.change("season fleet"));
+    assert!(fleet.result(3, run).is_null());
+}
+
+#[test]
+fn a_theft_does_not_race_a_change_that_a_repeat_has_given_to_a_second_station() {
+    let fleet = in_the_field();
+    fleet.change("season fleet");
+    fleet.run("fleet season fleet --via fleet/station-4");
+    let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3 --no-wait");
+    let roster = fleet.roster(theft["out"].as_str().unwrap());
+    assert_eq!((roster.season, roster.retired), (1, vec![3]));
+}
+
+#[test]
+fn a_theft_outlives_the_replacement_that_it_waits_behind() {
+    let fleet = in_the_field();
+    fleet.change("replace fleet 3");
+    fleet.copy("fleet/epoch-1/station-3", "spare");
+    fleet.change("stolen fleet 3");
+    let last = fleet.change("stolen fleet 5");
+    assert!(!fleet.opens("spare", last["out"].as_str().unwrap()));
+    fleet.play(2..=4);
+    assert_eq!(fleet.result(0, 4)["sum"], 255 - 8 - 32);
+}
+
+#[test]
+fn a_round_by_hand_bars_changes_wherever_its_keys_are_and_a_late_one_gives_way_to_a_theft() {
+    let fleet = in_the_field();
+    fleet.make("stick/keys", "fleet", 4, "");
+    fleet.refuses(&format!("fleet season fleet {VIA}"), "goes by hand");
+    fleet.play(2..=4);
+    fleet.refuses(&format!("fleet season fleet {VIA}"), "goes by hand");
+    fleet.change("stolen fleet 3");
+    fleet.play(5..=7);
+    assert_eq!(fleet.change("season fleet")["epoch"], 3);
+}
+
+#[test]
+fn a_fence_that_cannot_commit_takes_no_change_that_posts_would_notice() {
+    let mut fleet = in_a_dense_field();
+    let quorum = fleet.status(0)["quorum"].as_u64().unwrap() as usize;
+    fleet.stations.retain(|&id, _| id < ROVERS + quorum - 1);
+    fleet.play_through(2);
+    let via = format!("--via fleet/station-{ROVERS}");
+    fleet.refuses(&format!("fleet season fleet {via}"), "did not commit");
+    fleet.run(&format!("fleet stolen fleet 3 {via} --no-wait"));
 }

@@ -26,7 +26,8 @@ fn a_rover_catches_up_although_a_new_epoch_begins_with_every_run() {
     fleet.stations.remove(&7);
     fleet.stations.remove(&5);
     let is_back = |run| {
-        fleet.change("replace fleet 5");
+        let spare = fleet.change("replace fleet 5")["folders"].take();
+        spare[0].as_str().inspect(|it| fleet.erase(it));
         if run == 6 {
             fleet.start_station(7);
         }

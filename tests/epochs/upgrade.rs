@@ -130,7 +130,7 @@ fn a_fleet_of_0_14_0_goes_on_with_nothing_lost_and_its_oldest_copy_reports_a_the
     let run = fleet.play_until(17..22, |run| fleet.result(0, run)["sum"] == 21_255);
 
     // Only the latest folder has the leaf of the hardware that joined over the air.
-    fleet.refuses(&format!("fleet stolen safe/fleet 3 {VIA}"), "stations [4]");
+    fleet.refuses(&format!("fleet stolen safe/fleet 4 {VIA}"), "stations [4]");
     let run = fleet.see_through(run + 1, &fleet.change("replace fleet 5"));
     let run = fleet.see_through(run + 1, &fleet.change("stolen safe/fleet 4"));
     for void in ["never-used", "worn-4", "fleet/station-4"] {

@@ -9,7 +9,7 @@ use quiet_mesh_testbed::roster_of;
 use super::field::Change;
 use super::hiding::check_is_fenced;
 use super::kept::{self, Kept, site_of};
-use super::via::{Via, have_all_followed};
+use super::via::Via;
 use super::warnings::{field_warnings, reach_warning};
 use crate::commands::plan::output::unsurveyed;
 
@@ -43,7 +43,6 @@ impl Edit {
                 committed: via.status.last_commit,
                 aired: last.epoch,
                 share_air: target.share_air,
-                have_all_followed: have_all_followed(last, &target.via),
                 ..Default::default()
             },
             site: via.parent.site.clone(),
@@ -53,7 +52,8 @@ impl Edit {
             warnings: Vec::new(),
         };
         match change {
-            Change::Status { .. } => {}
+            // A theft alters nothing but what the list of thefts does.
+            Change::Status { .. } | Change::Stolen { .. } => {}
             Change::Force { .. } => {
                 let (left, risks) = super::forcing::plan(via)?;
                 (edit.changes.voters, edit.crew) = (Some(left), risks);
@@ -73,14 +73,10 @@ impl Edit {
                 edit.changes.voters = Some(ids.collect::<Result<_>>()?);
             }
             Change::Rename { id, name, .. } => edit.rename(last.find(id)?, name)?,
-            Change::Stolen { id, .. } | Change::Replace { id, .. } => {
-                let id = last.find(id)?;
-                match (change, last.role(id)) {
-                    (Change::Stolen { .. }, Role::Rover) => edit.changes.retire.push(id),
-                    (_, Role::Retired) => edit.reinstate(id, via)?,
-                    _ => edit.changes.replace.push(id),
-                }
-            }
+            Change::Replace { id, .. } => match last.find(id)? {
+                id if last.role(id) == Role::Retired => edit.reinstate(id, via)?,
+                id => edit.changes.replace.push(id),
+            },
             Change::Add { positions, .. } => {
                 edit.scenario()?.survey.add_rovers(positions)?;
                 edit.take_scenario(via)?;

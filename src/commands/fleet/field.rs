@@ -1,6 +1,6 @@
 //! `fleet`: one command for each change of a fleet that is in the field.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::ground::NewGround;
 
@@ -26,15 +26,18 @@ pub enum Change {
         /// An id or a name
         id: String,
     },
-    /// Shut a station's hardware out. A rover retires, and a relay's place waits for new hardware
+    /// Shut a station's hardware out, and wait until that is in force. A rover retires, and a relay's place waits for new hardware
     Stolen {
         #[command(flatten)]
         fleet: Target,
         /// An id or a name
         id: String,
-        /// The epoch that made the stolen hardware's folder [default: the id's latest, but for the spare of a theft that is under way]
+        /// The epoch that made the stolen hardware's folder [default: the id's latest, unless that is a theft's spare]
         #[arg(long, value_name = "EPOCH")]
         joined: Option<u32>,
+        /// Return once the theft is handed over, and before it is in force
+        #[arg(long, conflicts_with = "wait")]
+        no_wait: bool,
     },
     /// Take stations out of service. A rover's tally stays in the season's sum, and a relay leaves the fence
     Retire {
@@ -123,6 +126,12 @@ pub struct Target {
     /// Print JSON
     #[arg(long)]
     pub json: bool,
+}
+
+impl Target {
+    pub(super) fn via(&self) -> &Path {
+        &self.via
+    }
 }
 
 impl Change {

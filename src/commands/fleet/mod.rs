@@ -1,11 +1,13 @@
 //! The commands that make a fleet's keys and carry them to its stations.
 
 mod changes;
+mod draft;
 mod edit;
 mod errands;
 mod field;
 mod forcing;
 mod ground;
+mod handover;
 mod hiding;
 mod issue;
 mod kept;
@@ -14,8 +16,11 @@ mod provision;
 mod rekey;
 mod repeats;
 mod request;
+mod rounds;
 mod service;
 mod status;
+mod step;
+mod thefts;
 mod via;
 mod waiting;
 mod warnings;
@@ -40,7 +45,9 @@ impl Command {
     pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
             Command::Provision(command) => command.run(catalog),
-            Command::Fleet(field::Change::Status { fleet }) => status::show(&fleet, catalog),
+            Command::Fleet(field::Change::Status { fleet }) => {
+                return status::show(&fleet, catalog);
+            }
             Command::Fleet(change) => issue::carry_out(change, catalog),
             Command::Rekey(command) => command.run(catalog),
         }

@@ -17,8 +17,10 @@ use super::changes::EpochDifference;
 use super::hiding::{check_hiding, check_is_fenced, is_fenced};
 use super::kept::{self, Kept, keep, keep_spots, site_of};
 use super::rekey::IN_FORCE;
+use super::rounds;
 use super::service::{LostService, less_the_retired};
-use super::via::{Via, have_all_followed};
+use super::thefts::Thefts;
+use super::via::Via;
 use super::warnings::{field_warnings, reach_warning};
 use crate::commands::meter::metered;
 use crate::commands::plan::output::unsurveyed;
@@ -124,6 +126,9 @@ impl Provision {
                     false => it,
                 }
             })?;
+            if self.over_the_air {
+                roster.schedule(roster.first_run, 0, last);
+            }
             difference = EpochDifference::between(last, &roster)?;
             if site != parent.site || roster.origin != last.origin || roster.fence != last.fence {
                 difference.note_new_ground();
@@ -164,6 +169,9 @@ impl Provision {
                     .try_for_each(|it| fs::write(it.join(IN_FORCE), &parent.announcement))?;
             }
             new.sync()?;
+            if let Some((_, folders)) = after.filter(|_| !self.over_the_air) {
+                rounds::note(&new.roster, folders)?;
+            }
             new.finish()
         })?;
         lines.extend(self.next_steps(last.unwrap_or(&roster), &roster));
@@ -182,7 +190,7 @@ impl Provision {
         let via = self
             .via
             .as_deref()
-            .map(|it| Via::open(it, folders, catalog))
+            .map(|it| Via::glance(it, folders, catalog))
             .transpose()?;
         let status = via.as_ref().map(|it| it.status.clone());
         let parent = match via {
@@ -233,7 +241,7 @@ impl Provision {
             share_air: self.share_air,
             committed: status.as_ref().and_then(|it| it.last_commit),
             aired: status.map_or(0, |it| it.epoch),
-            have_all_followed: (self.via.iter()).any(|via| have_all_followed(last, via)),
+            stolen: Vec::from_iter(Thefts::read(folders)?.still_in(last)),
         };
         Ok((parent, changes))
     }

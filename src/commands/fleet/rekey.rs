@@ -11,6 +11,7 @@ use quiet_mesh_station::{
 };
 use serde_json::json;
 
+use super::handover::note_handed;
 use super::via::last_run_with_fleet;
 use crate::commands::terminal::print;
 
@@ -106,6 +107,10 @@ impl Rekey {
                 !is_silent || epochs_held(folder, catalog)?[0].lost_cover().is_some(),
                 "this station is silent, so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up"
             );
+            // A stick may take no write. The epoch then has no record, and counts as having spread.
+            if let Some(made) = file.parent().filter(|it| OperatorFolder::is_at(it)) {
+                drop(note_handed(made, folder));
+            }
             hand_announcement(folder, &bytes, catalog)
         };
         // A station that it shuts out must learn that too.

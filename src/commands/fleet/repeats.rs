@@ -2,21 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use quiet_mesh_core::{NotOneStation, Role, StationId};
 use quiet_mesh_station::{Folder, OperatorFolder, OperatorFolders, Roster};
 
+use super::changes::EpochDifference;
 use super::edit::Edit;
 use super::field::Change;
-use super::request::{Request, is_untold, with_content};
-use super::via::{Via, has_every_result, unseen_since};
+use super::request::{Request, is_untold, note_told, with_content};
+use super::via::{Footing, Via};
 
-/// Has the change name ids, and a theft its hardware, so that it means the same once other changes have passed.
-/// Returns false if it names what only the change under way brings.
-pub(super) fn pin(change: &mut Change, via: &Via, folders: &OperatorFolders) -> Result<bool> {
-    let (last, pending) = (&via.parent.roster, via.pending.as_ref());
-    let is_pending = |it: &&OperatorFolder| Some(it.roster.serial()) == pending.map(Roster::serial);
-    let own = folders.all().iter().rfind(is_pending);
+/// Has the change name ids, so that it means the same once other changes have passed. Returns false if it names
+/// what only the change under way brings.
+pub(super) fn name_by_ids(
+    change: &mut Change,
+    via: &Via,
+    folders: &OperatorFolders,
+) -> Result<bool> {
     let names = match change {
         Change::Stolen { id, .. } | Change::Replace { id, .. } | Change::Rename { id, .. } => {
             std::slice::from_mut(id)
@@ -24,35 +26,24 @@ pub(super) fn pin(change: &mut Change, via: &Via, folders: &OperatorFolders) -> 
         Change::Retire { ids, .. } => ids,
         _ => return Ok(true),
     };
+    let is_unknown =
+        |it: &anyhow::Error| matches!(it.downcast_ref(), Some(NotOneStation::Unknown(_)));
     for name in names {
-        let found = last.find(name);
-        let is_unknown =
-            |it: &anyhow::Error| matches!(it.downcast_ref(), Some(NotOneStation::Unknown(_)));
-        let later = own.map(|it| &it.roster).or(pending);
-        if found.as_ref().is_err_and(is_unknown) && later.is_some_and(|it| it.find(name).is_ok()) {
+        let found = via.parent.roster.find(name);
+        if found.as_ref().is_err_and(is_unknown)
+            && pending_with_names(via, folders).is_some_and(|it| it.find(name).is_ok())
+        {
             return Ok(false);
         }
         *name = format!("id:{}", found?);
     }
-    let words = asked(change, last)?;
-    if let Change::Stolen { id, joined, .. } = change {
-        let id = last.find(id)?;
-        // The theft that is under way may be this one. Any other change may have brought what is stolen.
-        let is_this = own
-            .and_then(|it| Request::of(it.path()))
-            .is_some_and(|it| it.asked == words);
-        let latest = pending.filter(|it| !is_this && it.role(id) != Role::Retired);
-        let joined = *joined.get_or_insert(latest.unwrap_or(last).joined_in(id));
-        if joined > last.joined_in(id) && last.role(id) != Role::Retired || joined > last.epoch {
-            ensure!(
-                pending.is_some_and(|it| it.joined_in(id) == joined),
-                "no epoch {joined} in force or under way has given {} new hardware. A folder of an epoch that never took force opens nothing",
-                last.describe(id)
-            );
-            return Ok(false);
-        }
-    }
     Ok(true)
+}
+
+/// Only the operator's folder of a change has its names.
+fn pending_with_names<'a>(via: &'a Via, folders: &'a OperatorFolders) -> Option<&'a Roster> {
+    let own = folders.all().iter().rfind(|it| via.holds(&it.roster));
+    own.map(|it| &it.roster).or(via.pending.as_ref())
 }
 
 /// Tells this change from any other.
@@ -87,17 +78,10 @@ pub(super) fn earlier<'a>(
         .filter(|_| asked.is_some()))
 }
 
-/// Whether the change is the theft of a rover that another theft, which is `pending`, retires.
-pub(super) fn has_theft(pending: &Roster, change: &Change) -> Result<bool> {
-    Ok(match change {
-        Change::Stolen { id, .. } if pending.is_theft => {
-            pending.role(pending.find(id)?) == Role::Retired
-        }
-        _ => false,
-    })
-}
-
-/// Whether the epoch in force has the change. It descends from any that was `made` for the same words.
+/// Whether the fleet has the change, which is no theft, and keeps it once any pending one has begun. The epoch in
+/// force descends from any that was `made` for the same words.
+///
+/// It fails if the words name no goal, and may be a repeat as well as a new request.
 pub(super) fn is_done(
     change: &Change,
     made: Option<&OperatorFolder>,
@@ -105,56 +89,87 @@ pub(super) fn is_done(
     folders: &OperatorFolders,
 ) -> Result<bool> {
     let last = &via.parent.roster;
-    let is_retired = |id: &String| last.find(id).is_ok_and(|it| last.role(it) == Role::Retired);
-    Ok(match (change, made) {
-        (Change::Stolen { id, joined, .. }, _) => {
-            is_retired(id) || *joined < Some(last.joined_in(last.find(id)?))
+    if let Some(has_goal) = meets_goal(change, last)? {
+        let keeps_it = |it| meets_goal(change, it).is_ok_and(|it| it == Some(true));
+        let pending = match change {
+            Change::Rename { .. } => pending_with_names(via, folders),
+            _ => via.pending.as_ref(),
+        };
+        return Ok(has_goal && pending.is_none_or(keeps_it));
+    }
+    let Some(made) = made else {
+        return Ok(false);
+    };
+    if matches!(change, Change::Force { .. }) {
+        return Ok(made.roster.serial() == last.serial() && via.footing == Footing::Settled);
+    }
+    let is_alone = via.pending.is_none();
+    match change {
+        Change::Apply { .. } => {
+            return Ok(is_alone
+                && (made.roster.serial() == last.serial()
+                    || alters_nothing(change, via, folders)?));
         }
-        (Change::Retire { ids, .. }, _) => ids.iter().all(is_retired),
-        (Change::Rename { id, name, .. }, _) => last.name(last.find(id)?) == Some(name),
-        (Change::Voters { ids, .. }, _) if last.fence.is_some() && !ids.is_empty() => {
-            let chosen = ids.iter().map(|it| last.find(it));
-            chosen
-                .collect::<Result<BTreeSet<_>>>()?
-                .into_iter()
-                .eq(last.link().voters())
+        Change::Move { .. } if is_alone && Edit::of(change, via, folders)?.is_empty() => {
+            return Ok(true);
         }
-        (Change::Voters { .. }, _) => last.fence.is_some() && last.non_voters().is_empty(),
-        (Change::Status { .. }, _) | (_, None) => false,
-        (Change::Season { .. }, Some(made)) => {
-            is_untold(made.path()) && made.roster.season == last.season
-        }
-        (Change::Force { .. }, Some(made)) => {
-            made.roster.serial() == last.serial() && via.has_committed()
-        }
-        (Change::Apply { .. }, Some(made)) => made.roster.serial() == last.serial(),
-        // A move that has been told is repeated in order to free the old ground's relays.
-        (Change::Move { .. }, Some(made)) => {
-            is_untold(made.path()) && OperatorFolder::open(made.path())?.roster.fence == last.fence
-                || Edit::of(change, via, folders)?.is_empty()
-        }
-        // In doubt, no rover is added twice, and hardware is shut out again.
-        (Change::Add { .. }, Some(made)) => is_untold(made.path()) || has_unused_folders(made, via),
-        (Change::Replace { .. }, Some(made)) => {
-            let (client, from) = (via.folder.client(), made.roster.first_run);
-            has_unused_folders(made, via)
-                && made.roster.has_operator_key_of(last)
-                && has_every_result(&client, via, from)
-        }
-    })
+        _ => {}
+    }
+    check_is_no_repeat(change, made, last).map(|()| false)
 }
 
-/// Whether the folders that `epoch` made for new hardware are all still there, and no copy of one is seen to
-/// have been in a run. Once new hardware has left, the same words ask for more.
-fn has_unused_folders(epoch: &OperatorFolder, via: &Via) -> bool {
-    let (made, new) = (&epoch.roster, epoch.roster.new_hardware());
-    let is_unused = |&id: &StationId| {
-        let folder = Folder::of(epoch.path(), id);
-        via.parent.roster.joined_in(id) == made.epoch
-            && folder.path().exists()
-            && !folder.has_started()
+/// None if the words name no goal that a roster shows.
+fn meets_goal(change: &Change, roster: &Roster) -> Result<Option<bool>> {
+    let is_retired =
+        |id: &String| (roster.find(id)).is_ok_and(|it| roster.role(it) == Role::Retired);
+    let is_fenced = roster.fence.is_some();
+    Ok(Some(match change {
+        Change::Retire { ids, .. } => ids.iter().all(is_retired),
+        Change::Rename { id, name, .. } => roster.name(roster.find(id)?) == Some(name),
+        Change::Voters { ids, .. } if ids.is_empty() => is_fenced && roster.non_voters().is_empty(),
+        Change::Voters { ids, .. } => {
+            let chosen: Result<BTreeSet<_>> = ids.iter().map(|it| roster.find(it)).collect();
+            is_fenced && chosen?.into_iter().eq(roster.link().voters())
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn alters_nothing(change: &Change, via: &Via, folders: &OperatorFolders) -> Result<bool> {
+    let (edit, last) = (Edit::of(change, via, folders)?, &via.parent.roster);
+    let next = edit.roster(via.next_run()? + 1, via)?;
+    let lines = EpochDifference::between(last, &next)?.lines(last, &next);
+    Ok(lines.is_empty() && (&edit.site, &next.fence) == (&via.parent.site, &last.fence))
+}
+
+/// `season`, `add`, `replace` and `move` ask for one more each time. Nothing shows whether the operator knows of the
+/// one that was `made` last, if its command never ended well, or if its folders have not left.
+fn check_is_no_repeat(change: &Change, made: &OperatorFolder, last: &Roster) -> Result<()> {
+    let epoch = made.roster.epoch;
+    let is_unused = |id: &StationId| {
+        let folder = Folder::of(made.path(), *id);
+        last.joined_in(*id) == epoch && folder.path().exists() && !folder.has_started()
     };
-    let unseen = || unseen_since(&via.folder.client(), made.first_run, new.clone());
-    new.iter().all(is_unused)
-        && (via.status.last_run < Some(made.first_run) || unseen().as_ref() == Some(&new))
+    let unused = Vec::from_iter(made.roster.new_hardware().into_iter().filter(is_unused));
+    let has_left_folders = matches!(change, Change::Add { .. } | Change::Replace { .. })
+        && !unused.is_empty()
+        && made.roster.has_operator_key_of(last);
+    if !has_left_folders && !is_untold(made.path()) {
+        return Ok(());
+    }
+    if !change.target().dry_run {
+        note_told(made.path())?;
+    }
+    let path = made.path().display();
+    let way_on = match has_left_folders {
+        true => format!(
+            "Its folders for stations {unused:?} are still in {path}. Move them to their hardware, or erase them, before you ask for more"
+        ),
+        false => format!(
+            "Its command did not end well, or {path} was copied meanwhile. If you mean another, repeat this"
+        ),
+    };
+    bail!(
+        "epoch {epoch} was made for the same words, and has taken force, so nothing has been changed. {way_on}"
+    )
 }

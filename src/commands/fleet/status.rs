@@ -1,5 +1,7 @@
 //! `fleet status`: the fleet as one running station sees it.
 
+use std::process::ExitCode;
+
 use anyhow::Result;
 use quiet_mesh_client::RunReport;
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
@@ -10,7 +12,8 @@ use serde_json::json;
 use super::changes::EpochDifference;
 use super::field::Target;
 use super::request::Request;
-use super::via::Via;
+use super::thefts::Thefts;
+use super::via::{Footing, Via};
 use super::waiting::await_turn;
 use crate::commands::terminal::{counted, print};
 
@@ -67,12 +70,34 @@ impl Absent {
     }
 }
 
-pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
+/// The epochs that these folders have made for a command, and that the station neither has nor descends from. It
+/// leaves out thefts, which have a list, and any whose command has been repeated.
+fn not_taken(via: &Via, folders: &OperatorFolders) -> Vec<u32> {
+    let is_held = |it: &OperatorFolder| {
+        (via.pending.iter().chain([&via.parent.roster])).any(|held| held.follows(&it.roster))
+    };
+    let mut asked_since = Vec::new();
+    let mut epochs = Vec::new();
+    for made in folders.all().iter().rev() {
+        let Some(Request { asked, .. }) = Request::of(made.path()) else {
+            continue;
+        };
+        let is_repeated = asked.is_some() && asked_since.contains(&asked);
+        if !is_held(made) && !is_repeated && !made.roster.is_theft {
+            epochs.push(made.roster.epoch);
+        }
+        asked_since.push(asked);
+    }
+    epochs
+}
+
+/// The text fails while stolen hardware has keys. JSON lists that, for programs that watch a theft take force.
+pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
     let folders = OperatorFolders::around(&target.fleet)?;
-    let mut via = Via::open(&target.via, &folders, catalog)?;
+    let mut via = Via::glance(target.via(), &folders, catalog)?;
     while let Some(pending) = via.pending.as_ref().filter(|_| target.wait) {
         await_turn(&via, pending, target, false)?;
-        via = Via::open(&target.via, &folders, catalog)?;
+        via = Via::glance(target.via(), &folders, catalog)?;
     }
     let (roster, status) = (&via.parent.roster, &via.status);
     let lacking = status.next_epoch.as_ref().and_then(|it| it.lacking.clone());
@@ -83,14 +108,16 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
         EpochDifference::between(roster, &named).map(|difference| (named, difference))
     });
     let (pending, absent) = (pending.transpose()?, Absent::seen_by(&via));
-    let is_held = |it: &&OperatorFolder| {
-        (via.pending.iter().chain([roster])).any(|held| held.follows(&it.roster))
+    let (thefts, unheld) = (Thefts::read(&folders)?, not_taken(&via, &folders));
+    let stolen = thefts.still_in(roster);
+    let has_lost = |it: &&OperatorFolder| {
+        it.roster.is_theft
+            && !via.holds(&it.roster)
+            && !stolen.is_subset(&thefts.still_in(&it.roster))
     };
-    let own = folders
-        .all()
-        .iter()
-        .rfind(|it| Request::of(it.path()).is_some());
-    let unheld = own.filter(|it| !is_held(it)).map(|it| it.roster.epoch);
+    let lost_theft = folders.all().iter().rfind(has_lost);
+    let latest_unheld = (lost_theft.map(|it| it.roster.epoch)).max(unheld.first().copied());
+    let is_with_fleet = via.footing != Footing::Apart;
     let (relays, retired) = (roster.relays.len(), roster.retired.len());
     let upkeep = via.folder.client().fence()?.map(|it| it.upkeep);
     let down =
@@ -100,12 +127,13 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
         let under_way = pending.map(|(it, changes)| {
             json!({ "epoch": it.epoch, "first_run": it.first_run, "changes": changes, "lacking": lacking })
         });
-        return Ok(print(json!({
+        print(json!({
             "epoch": roster.epoch, "season": status.season, "every_s": every_s,
             "rovers": status.rovers, "relays": relays, "retired": roster.retired, "quorum": status.quorum,
-            "last_run": status.last_run, "last_commit": status.last_commit, "with_fleet": via.is_with_fleet,
-            "under_way": under_way, "not_taken": unheld, "uncounted": absent, "relays_down": down,
-        }))?);
+            "last_run": status.last_run, "last_commit": status.last_commit, "with_fleet": is_with_fleet,
+            "under_way": under_way, "not_taken": latest_unheld, "stolen": stolen, "uncounted": absent, "relays_down": down,
+        }))?;
+        return Ok(ExitCode::SUCCESS);
     }
     let mut lines = vec![format!(
         "epoch {}, season {}: {}, {}, {retired} retired; a quorum is {}; a run every {every_s} s",
@@ -126,7 +154,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
             it.quorum, it.epoch
         )
     }));
-    lines.extend((!via.is_with_fleet).then(|| {
+    lines.extend((!is_with_fleet).then(|| {
         "That station is silent or cut off, so the fleet may have gone on without it.".into()
     }));
     lines.extend(
@@ -159,10 +187,22 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
         }
         None => lines.push("No change is under way at that station.".into()),
     }
-    lines.extend(unheld.map(|epoch| {
+    lines.extend(unheld.iter().map(|epoch| {
         format!(
-            "That station lacks epoch {epoch}, which these folders made last: repeat its command."
+            "That station lacks epoch {epoch}, which these folders have made: repeat its command."
         )
     }));
-    Ok(print(lines.join("\n"))?)
+    let left_in = pending.map(|it| thefts.still_in(&it.0));
+    lines.extend(stolen.iter().map(|&id| {
+        let way_on = match left_in.as_ref().is_some_and(|it| !it.contains(&id)) {
+            true => "The change under way shuts it out",
+            false => "Repeat `fleet stolen`",
+        };
+        format!(
+            "stolen, and not shut out: {}. {way_on}.",
+            roster.describe(id)
+        )
+    }));
+    print(lines.join("\n"))?;
+    Ok(ExitCode::from(u8::from(!stolen.is_empty())))
 }

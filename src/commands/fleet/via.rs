@@ -1,17 +1,14 @@
 //! What a running station shows of its fleet.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
+use quiet_mesh_client::{FenceReport, RunStatus, Status};
+use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
-use quiet_mesh_station::{
-    Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of, unspread_epochs,
-};
-use serde_json::json;
+use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
 
 /// A station takes no longer than this to change over.
 const CHANGEOVER: Duration = Duration::from_secs(20);
@@ -31,6 +28,19 @@ fn next_run_of(folder: &Folder) -> Option<Run> {
     None
 }
 
+/// How far a station can speak for its fleet, by the last run that has ended on its clock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Footing {
+    /// It lacks the time, or did not hear most of the fleet in that run. What it holds may be of any age.
+    Apart,
+    /// It heard most, but no commit shows that the fleet runs in its epoch.
+    Stalled,
+    /// It committed that run, and has since restarted, so it cannot show in which epoch.
+    Restarted,
+    /// That run committed in its epoch, or committed that epoch. So is a new fleet before its first run.
+    Settled,
+}
+
 /// The running station that a change is read from and handed to.
 pub(super) struct Via<'a> {
     pub folder: Folder,
@@ -39,18 +49,28 @@ pub(super) struct Via<'a> {
     pub parent: Parent,
     /// The change that it holds, which has yet to begin.
     pub pending: Option<Roster>,
-    /// Whether it was given that, and has heard no other station to have it.
-    pub holds_it_alone: bool,
     /// Whether this command has seen runs commit without it, which shows that no quorum holds it.
     pub is_passed_over: bool,
-    /// Whether it heard most of its fleet in its last run. Only then does it speak for the others.
-    pub is_with_fleet: bool,
+    pub footing: Footing,
     pub catalog: &'a Catalog,
 }
 
 impl<'a> Via<'a> {
-    /// Fails unless the station in `folder` runs, and is of the fleet of these `folders`.
+    /// Fails unless the station in `folder` runs, and is of the fleet of these `folders`. It allows the station a
+    /// moment to get the time.
     pub fn open(folder: &Path, folders: &OperatorFolders, catalog: &'a Catalog) -> Result<Self> {
+        let since = Instant::now();
+        loop {
+            let via = Self::glance(folder, folders, catalog)?;
+            if via.status.clock.is_some() || since.elapsed() > CHANGEOVER {
+                return Ok(via);
+            }
+            sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// The same, with or without the time.
+    pub fn glance(folder: &Path, folders: &OperatorFolders, catalog: &'a Catalog) -> Result<Self> {
         let folder = Folder::new(folder);
         let client = folder.client();
         let since = Instant::now();
@@ -79,21 +99,48 @@ impl<'a> Via<'a> {
                 }
                 read => read?,
             };
-            let rest = Run::from(parent.roster.rest.max(1));
-            let played = status.last_run.map(|it| it - it % rest);
-            return Ok(Via {
-                is_with_fleet: !status.silent && is_with_fleet(&folder, &status, played, catalog),
-                holds_it_alone: !unspread_epochs(&folder, catalog)
-                    .unwrap_or_default()
-                    .is_empty(),
+            let footing = match footing(&folder, &status, &parent.roster, catalog) {
+                None if since.elapsed() < CHANGEOVER => {
+                    sleep(Duration::from_millis(50));
+                    continue;
+                }
+                footing => footing.unwrap_or(Footing::Apart),
+            };
+            let pending = held.pop().filter(|it| it.epoch > parent.roster.epoch);
+            let mut via = Via {
                 is_passed_over: false,
-                pending: held.pop().filter(|it| it.epoch > parent.roster.epoch),
+                pending: None,
+                footing,
                 folder,
                 status,
                 parent,
                 catalog,
-            });
+            };
+            pending.iter().for_each(|it| via.parent.outrank(it));
+            via.pending = pending.filter(|it| !via.has_outlived(it));
+            // The fleet has committed a change that the station has yet to get.
+            let named = (via.status.last_commit).filter(|it| it.epoch == via.parent.roster.epoch);
+            let named = named.and_then(|it| it.command).map(|it| it.serial);
+            if named.is_some() && named != via.pending.as_ref().map(Roster::serial) {
+                via.footing = Footing::Apart;
+            }
+            return Ok(via);
         }
+    }
+
+    /// Whether that is its pending change.
+    pub fn holds(&self, epoch: &Roster) -> bool {
+        self.pending.as_ref().map(Roster::serial) == Some(epoch.serial())
+    }
+
+    /// Whether a commit shows that this child of its epoch has lapsed, and can never take force.
+    pub fn has_outlived(&self, child: &Roster) -> bool {
+        has_outlived(&self.status, child)
+    }
+
+    /// Whether its last run has committed, as a change needs.
+    pub fn may_sign(&self) -> bool {
+        matches!(self.footing, Footing::Restarted | Footing::Settled)
     }
 
     /// The station as it will be once that `pending` epoch has begun.
@@ -108,7 +155,6 @@ impl<'a> Via<'a> {
             status: self.status.clone(),
             parent,
             pending: None,
-            holds_it_alone: false,
             ..*self
         })
     }
@@ -129,12 +175,6 @@ impl<'a> Via<'a> {
     /// Whether the station has left the epoch in which it was read.
     pub fn has_moved_on(&self) -> bool {
         (self.folder.client().status()).is_ok_and(|it| it.epoch != self.status.epoch)
-    }
-
-    /// Whether a run may have started there since it was read.
-    pub fn has_run_started(&self) -> bool {
-        let then = self.status.clock.map(|it| it.run.map_or(0, |run| run + 1));
-        then.is_none() || next_run_of(&self.folder) != then
     }
 
     /// The last run that the rover committed and that had members, with the rovers that it left out.
@@ -168,7 +208,11 @@ impl<'a> Via<'a> {
 
     pub fn check_is_with_fleet(&self) -> Result<()> {
         ensure!(
-            self.is_with_fleet || !self.status.silent && self.status.last_run.is_none(),
+            self.status.clock.is_some(),
+            "that station lacks the time: give --via another"
+        );
+        ensure!(
+            self.footing != Footing::Apart,
             "that station is silent or cut off, so the change would not reach the fleet: give --via one that took part in the last run"
         );
         Ok(())
@@ -196,24 +240,69 @@ impl<'a> Via<'a> {
     }
 }
 
-/// Whether the station heard of most rovers or most relays in its `last_run`. A new fleet has had none.
-fn is_with_fleet(
+/// The footing of a station that plays `roster`. None while it is still ending its last run.
+fn footing(
     folder: &Folder,
     status: &Status,
-    last_run: Option<Run>,
+    roster: &Roster,
     catalog: &Catalog,
-) -> bool {
-    let has_most_rovers = |report: RunReport| {
-        let heard = report
-            .abort
-            .and_then(|it| Some((it.rovers_heard?, it.rovers_needed)));
-        report.status == RunStatus::Committed
-            || heard.is_some_and(|(heard, needed)| heard >= needed || 2 * heard > status.rovers)
+) -> Option<Footing> {
+    let Some(clock) = status.clock.filter(|_| !status.silent) else {
+        return Some(Footing::Apart);
     };
-    last_run.map_or(status.epoch == 0, |run| {
-        status.last_commit.is_some_and(|it| it.run >= run)
-            || has_most_relays(folder, run, catalog)
-            || folder.client().run(run).is_ok_and(has_most_rovers)
+    let is_under_way = clock.slot < status.slots_per_run;
+    let ended = (clock.run).and_then(|it| it.checked_sub(is_under_way.into()));
+    let rest = Run::from(roster.rest.max(1));
+    let played = ended.map(|it| it - it % rest);
+    let Some(run) = played.filter(|&it| roster.epoch > 0 || it >= roster.first_run) else {
+        return Some(match roster.epoch {
+            0 => Footing::Settled,
+            _ => Footing::Stalled,
+        });
+    };
+    if let Some(last) = status.last_commit {
+        let has_named_it = last.command.is_some_and(|it| it.serial == roster.serial());
+        // A shorter rest counts numbers as runs that the fleet has rested in.
+        let is_latest = last.run >= run || has_named_it && run < roster.first_run;
+        if is_latest {
+            return Some(match has_named_it || last.epoch == roster.epoch {
+                true => Footing::Settled,
+                false => Footing::Stalled,
+            });
+        }
+    }
+    let report = folder.client().run(run).ok();
+    if status.last_run < Some(run)
+        || report
+            .as_ref()
+            .is_some_and(|it| it.status == RunStatus::Pending)
+    {
+        return None;
+    }
+    let heard = report.as_ref().and_then(|it| it.abort.as_ref());
+    let heard = heard.and_then(|it| Some((it.rovers_heard?, it.rovers_needed)));
+    Some(match report.map(|it| it.status) {
+        // The commit is newer than the status.
+        Some(RunStatus::Committed)
+            if folder.client().status().ok()?.last_commit != status.last_commit =>
+        {
+            return None;
+        }
+        Some(RunStatus::Committed) => Footing::Restarted,
+        _ if heard.is_some_and(|(heard, needed)| heard >= needed || 2 * heard > status.rovers)
+            || has_most_relays(folder, run, catalog) =>
+        {
+            Footing::Stalled
+        }
+        _ => Footing::Apart,
+    })
+}
+
+/// Whether the station has seen a run commit that came too late for the `change`, and that did not name it.
+pub(super) fn has_outlived(status: &Status, change: &Roster) -> bool {
+    let is_too_late = |it: &Header| change.last_run.is_some_and(|last| it.run >= last);
+    (status.last_commit.filter(is_too_late)).is_some_and(|it| {
+        it.epoch < change.epoch && it.command.is_none_or(|it| it.serial != change.serial())
     })
 }
 
@@ -247,51 +336,6 @@ fn fixed_stations(
     Some(all.iter().map(|it| it.id).partition(|&id| is_heard(id)))
 }
 
-/// Whether each station of `roster` has been in one of the last runs that the rover `via` committed in that epoch.
-pub(super) fn have_all_followed(roster: &Roster, via: &Path) -> bool {
-    let client = Folder::new(via).client();
-    let last = client.status().ok().and_then(|it| it.last_commit);
-    let Some(last) = last.filter(|it| it.epoch == roster.epoch) else {
-        return false;
-    };
-    let from = last.run.saturating_sub(RUNS_RECALLED).max(roster.first_run);
-    let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
-    unseen_since(&client, from, active.collect()).is_some_and(|it| it.is_empty())
-}
-
-/// Those of these stations that a rover has not seen in any run `from` that one on. A relay cannot tell.
-pub(super) fn unseen_since(
-    client: &Client,
-    from: Run,
-    mut unseen: Vec<StationId>,
-) -> Option<Vec<StationId>> {
-    client.status().ok().filter(|it| it.role == Role::Rover)?;
-    for (excluded, result) in client
-        .runs(from)
-        .ok()?
-        .iter()
-        .filter_map(RunReport::decision)
-    {
-        let down = result["relays_down"].as_array();
-        let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
-        unseen.retain(|&id| excluded.contains(&id) || is_down(id));
-    }
-    Some(unseen)
-}
-
-/// Whether the station has the result of every run `from` that one on which has ended by its clock.
-pub(super) fn has_every_result(client: &Client, via: &Via, from: Run) -> bool {
-    let status = &via.status;
-    let Some(clock) = &status.clock else {
-        return false;
-    };
-    let end = (clock.run).map_or(0, |run| run + Run::from(clock.slot >= status.slots_per_run));
-    let reports = client.runs(from).unwrap_or_default();
-    let decided = reports.iter().filter(|it| it.decision().is_some());
-    let decided = BTreeSet::from_iter(decided.map(|it| it.run));
-    (from..end).all(|it| it % via.runs(1) > 0 || decided.contains(&it))
-}
-
 /// A warning, if `next` keeps no quorum of the voters that `via` last heard.
 pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
     let last = via.status.last_commit.filter(|it| it.epoch <= next.epoch)?;
@@ -310,7 +354,7 @@ pub(super) fn lost_quorum(via: &Via, next: &Roster) -> Option<String> {
 
 /// A warning, if the station's last run did not commit.
 pub(super) fn no_quorum(via: &Via) -> Option<String> {
-    let run = via.status.last_run.filter(|_| !via.has_committed())?;
+    let run = via.status.last_run.filter(|_| !via.may_sign())?;
     let way_out = match via.parent.roster.fence {
         Some(_) => "If most relays are destroyed, say `fleet force`",
         None => {

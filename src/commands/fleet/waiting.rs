@@ -9,7 +9,7 @@ use quiet_mesh_core::Run;
 use quiet_mesh_station::{Roster, epochs_held};
 
 use super::field::{Change, Target};
-use super::via::Via;
+use super::via::{Via, has_outlived};
 
 /// A wait ends in failure so many runs after the one that should have ended it.
 pub(super) const RUNS_AWAITED: Run = 6;
@@ -99,8 +99,9 @@ pub(super) fn await_turn(
             is_passed_over =
                 last.run > *spread_by.get_or_insert(last.run) && last.command.is_none();
         }
-        let is_over =
-            is_passed_over || (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
+        let is_over = is_passed_over
+            || has_outlived(status, other)
+            || (status.next_epoch.as_ref()).is_none_or(|it| it.epoch != epoch);
         ensure!(
             is_over || status.last_run < Some(until),
             "{under_way}, but has not begun at that station, so this change is not in force. If the station is cut off, repeat this --via another"
@@ -114,7 +115,8 @@ pub(super) fn await_turn(
 /// `change` of the voters also needs the vote to have passed.
 pub(super) fn await_commit(via: &Via, change: &Change, own: &Roster) -> Result<bool> {
     let (mut held, mut read_at, mut has_won) = (Vec::new(), None, false);
-    let until = own.first_run.max(via.next_run()?) + via.runs(RUNS_AWAITED);
+    let rest = via.runs(1).max(own.rest.into());
+    let until = own.first_run.max(via.next_run()?) + RUNS_AWAITED * rest;
     let why = format!("no run has committed in epoch {} yet", own.epoch);
     watch(via, change.target(), &why, |status| {
         let now = (
@@ -130,9 +132,9 @@ pub(super) fn await_commit(via: &Via, change: &Change, own: &Roster) -> Result<b
                 read()
             })?;
         }
-        if !held.iter().any(|it| it.follows(own)) {
+        if !held.iter().any(|it| it.follows(own)) || has_outlived(status, own) {
             eprintln!(
-                "Another change has taken the place of epoch {}, so this one goes on from that.",
+                "Epoch {} has lapsed or lost to another change, so this one goes on from the epoch in force.",
                 own.epoch
             );
             return Ok(true);

@@ -11,6 +11,8 @@ pub struct Successor {
     pub serial: Serial,
     /// It begins no sooner.
     pub first_run: Run,
+    /// No proposal after this run is the first to name it, so it lapses if none has by then. A theft never does.
+    pub last_run: Option<Run>,
     /// The epochs that it descends from.
     pub ancestors: Ancestors,
     /// Whether it shuts out hardware that was stolen.
@@ -85,6 +87,7 @@ impl Successor {
         Successor {
             serial: serial_of(charter.epoch, charter.issued_ms),
             first_run: charter.first_run,
+            last_run: trailer.last_run,
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
             is_forced: trailer.is_forced,

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::keys::Key;
+use super::salts::{Salt, Salts};
 use super::seal::Cipher;
 use super::stack::without_traces;
 use crate::TAG_LEN;
@@ -34,7 +35,10 @@ pub const LEAVES: Leaf = 1 << DEPTH;
 pub(super) type TreeNode = u16;
 
 /// Every key of a tree, as the sender holds them.
-pub struct KeyTree(Key);
+pub struct KeyTree {
+    secret: Key,
+    pub(super) salts: Salts,
+}
 
 /// One station's keys, from its leaf to the root.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,9 +70,12 @@ pub struct Fork {
     /// The last in which a leaf under it changed hands.
     pub(super) epoch: u32,
     branches: [TreeNode; 2],
-    /// Follows from who is under it, in case two copies of the operator's folder give one number twice.
-    salt: [u8; 2],
+    /// Follows from who is under it. It alone keeps rivals apart in an epoch with no salt.
+    readers: [u8; 2],
     wrapped: [u8; 16],
+    /// Its epoch's. An announcement has each only once.
+    #[serde(skip)]
+    pub(super) salt: Option<Salt>,
 }
 
 impl Subtree {
@@ -83,13 +90,14 @@ impl Fork {
     /// Joins two `branches` at `node`.
     pub(super) fn new(
         node: TreeNode,
-        epoch: u32,
-        salt: [u8; 2],
+        (epoch, salt): (u32, Option<Salt>),
+        readers: [u8; 2],
         [left, right]: [Subtree; 2],
     ) -> (Fork, Subtree) {
         let mut fork = Fork {
             epoch,
             branches: [left.node, right.node],
+            readers,
             salt,
             wrapped: [0; 16],
         };
@@ -100,14 +108,26 @@ impl Fork {
     }
 
     fn seed(&self, left: &Key) -> Key {
-        left.derive(b"fork").derive(&self.salt)
+        salted(left.derive(b"fork").derive(&self.readers), self.salt)
     }
 }
 
 impl KeyTree {
     /// The tree that follows from `secret`.
     pub fn new(secret: &[u8; 32]) -> Self {
-        KeyTree(Key(*secret))
+        KeyTree {
+            secret: Key(*secret),
+            salts: Salts::default(),
+        }
+    }
+
+    /// The same tree, as the epoch with these `salts` has it.
+    #[must_use]
+    pub fn salted(self, salts: &Salts) -> Self {
+        KeyTree {
+            salts: salts.clone(),
+            ..self
+        }
     }
 
     /// The keys of `leaf`, which is below [`LEAVES`] and under these `forks`, for the messages of `epoch` and later.
@@ -115,7 +135,7 @@ impl KeyTree {
         let mut it = PathKeys {
             leaf,
             epoch: 0,
-            keys: Box::new(path(leaf).map(|node| self.subtree(node).key)),
+            keys: Box::new(path(leaf).map(|node| self.key(node, self.salts.of_leaf(leaf)))),
         };
         it.climb(forks, epoch);
         it
@@ -129,7 +149,7 @@ impl KeyTree {
         message: &[u8],
     ) -> Broadcast {
         // The messages are keys, so a key that follows from one is as fresh as it is.
-        let seed = self.0.derive(b"body").derive(message);
+        let seed = self.secret.derive(b"body").derive(message);
         let entry = |it: Subtree| (it.node, wrap(&it.key_in(epoch), seed.short()));
         let mut body = [message, &[0; TAG_LEN]].concat();
         body_cipher(seed.short()).seal(epoch.into(), &mut body);
@@ -139,10 +159,23 @@ impl KeyTree {
         }
     }
 
-    /// `node` with the key that it has until it is a fork.
+    /// `node` with the key that it has until it is a fork. Only the leaves with the salt of its first hold that.
     pub(super) fn subtree(&self, node: TreeNode) -> Subtree {
-        let (epoch, key) = (0, self.0.derive(b"nodes").derive(&node.to_le_bytes()));
+        let salt = self.salts.of_leaf(leaves_under(node).start as Leaf);
+        let (epoch, key) = (0, self.key(node, salt));
         Subtree { node, epoch, key }
+    }
+
+    fn key(&self, node: TreeNode, salt: Option<Salt>) -> Key {
+        // The salt goes in first, so that whoever holds a node's plain key cannot work out a salted one.
+        salted(self.secret.derive(b"nodes"), salt).derive(&node.to_le_bytes())
+    }
+}
+
+fn salted(key: Key, salt: Option<Salt>) -> Key {
+    match salt {
+        Some(salt) => key.derive(b"salt").derive(&salt),
+        None => key,
     }
 }
 

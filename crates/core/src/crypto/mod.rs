@@ -9,6 +9,7 @@ mod numerals;
 pub(crate) mod ratchet;
 pub(crate) mod readers;
 pub(crate) mod rows;
+pub(crate) mod salts;
 pub(crate) mod seal;
 pub(crate) mod secrets;
 mod short_siv;

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::broadcast::{Fork, LEAVES, Subtree, TreeNode, cover, leaves_under};
-use crate::{KeyTree, Leaf, Role, Square};
+use crate::{KeyTree, Leaf, Role, Salts, Square};
 
 /// The operator's record of a key tree. It holds no secret. A station replaces its keys as the forks
 /// change, so each epoch's record must follow from that of the last one made, even if that is taken back.
@@ -83,11 +83,32 @@ impl Readers {
         self.leases = rows.map(|it| row(it.len(), it[0])).collect();
     }
 
+    /// Whether a leaf has changed hands since the `earlier` record.
+    pub fn differ_from(&self, earlier: &Readers) -> bool {
+        self.leases != earlier.leases
+    }
+
     /// Gives `square` to the relays at the leaves that are `lacking` it, and to none but its `holders`.
-    pub fn grant(&mut self, epoch: u32, square: Square, lacking: &[Leaf], holders: &[Leaf]) {
-        let leases = (0..).zip(self.by_leaf());
-        let barred = leases.filter(|(leaf, it)| it.changed.is_some() || !holders.contains(leaf));
-        let nodes = cover(lacking, &Vec::from_iter(barred.map(|it| it.0)));
+    pub fn grant(
+        &mut self,
+        (epoch, salts): (u32, &Salts),
+        square: Square,
+        lacking: &[Leaf],
+        holders: &[Leaf],
+    ) {
+        let leases = self.by_leaf();
+        let nodes_with = |salt| {
+            let is_barred = |&leaf: &Leaf| {
+                leases[usize::from(leaf)].changed.is_some()
+                    || !holders.contains(&leaf)
+                    || salts.of_leaf(leaf) != salt
+            };
+            let readers = lacking.iter().filter(|&&it| salts.of_leaf(it) == salt);
+            let barred = (0..leases.len() as Leaf).filter(is_barred);
+            cover(&Vec::from_iter(readers.copied()), &Vec::from_iter(barred))
+        };
+        let salts = BTreeSet::from_iter(lacking.iter().map(|&it| salts.of_leaf(it)));
+        let nodes = salts.into_iter().flat_map(nodes_with).collect();
         self.grants.push(Grant {
             square,
             epoch,
@@ -135,7 +156,10 @@ fn subtree(
     let under = leases.get(leaves.start..leaves.end.min(leases.len()))?;
     let reads = |it: &Lease| it.is_in && it.role == role;
     let last = under.iter().rposition(reads)?;
-    if node >= LEAVES || under.iter().all(|it| reads(it) && it.changed.is_none()) {
+    let [first_salt, last_salt] =
+        [0, under.len() - 1].map(|nth| tree.salts.of_leaf((leaves.start + nth) as Leaf));
+    let is_untouched = under.iter().all(|it| reads(it) && it.changed.is_none());
+    if node >= LEAVES || is_untouched && first_salt == last_salt {
         return Some(tree.subtree(node));
     }
     match [0, 1].map(|side| subtree(tree, leases, (role, 2 * node + side), forks)) {
@@ -146,8 +170,9 @@ fn subtree(
             let changes = own.map(|it| it.changed.unwrap_or(it.given));
             let epoch = changes.chain(splits.map(|it| it[1].given)).max()?;
             let readers = Vec::from_iter(under[..=last].iter().map(|it| u8::from(reads(it))));
-            let salt = *blake3::hash(&readers).as_bytes().first_chunk()?;
-            let (fork, joined) = Fork::new(node, epoch, salt, [left, right]);
+            let readers = *blake3::hash(&readers).as_bytes().first_chunk()?;
+            let salt = tree.salts.of_epoch(epoch);
+            let (fork, joined) = Fork::new(node, (epoch, salt), readers, [left, right]);
             forks.push(fork);
             Some(joined)
         }

@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 
 use super::keys::Key;
 use super::readers::Grant;
-use crate::{Broadcast, Fork, KeyTree, Keys, PathKeys, Readers, Role, Square};
+use crate::{Broadcast, Fork, KeyTree, Keys, PathKeys, Readers, Role, Salts, Square};
 
 /// The encrypted part of an announcement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,11 @@ impl Secrets {
             forks: [rovers.0, relays.0],
             granted_in,
         }
+    }
+
+    /// Gives the forks their `salts`, which travel beside them.
+    pub(crate) fn take_salts(&mut self, salts: &Salts) {
+        (self.forks.iter_mut().flatten()).for_each(|it| it.salt = salts.of_epoch(it.epoch));
     }
 
     /// The keys of `epoch` and the ground's secret, if `path` opens them. It then moves on to that epoch.
@@ -132,7 +137,7 @@ mod tests {
             for square in new {
                 let holders = relays.iter().filter(|it| it.1.contains(&square));
                 let holders = Vec::from_iter(holders.map(|it| it.0));
-                readers.grant(1, square, &holders, &holders);
+                readers.grant((1, &Salts::default()), square, &holders, &holders);
             }
             let secrets = Secrets::new(&tree, 2, &readers, &keys, None);
             let open = |leaf, earlier: &[_]| {

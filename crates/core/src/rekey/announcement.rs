@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
 use crate::{
-    Charter, Keys, PathKeys, Secrets, Stated, StationId, TableHistory, Terrain, TerrainPatch,
+    Charter, Keys, PathKeys, Rest, Run, Salts, Secrets, Stated, StationId, TableHistory, Terrain,
+    TerrainPatch,
 };
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
-pub const ANNOUNCEMENT_LAYOUT: u8 = 7;
+pub const ANNOUNCEMENT_LAYOUT: u8 = 8;
 
 /// What later layouts have added to an announcement. Each field reads as its default from zeros, so an
 /// earlier layout is one that ends sooner.
@@ -40,6 +41,12 @@ pub struct Trailer {
     pub reports: usize,
     /// Base camp's public key, if the fleet has reports.
     pub camp: Option<[u8; 32]>,
+    /// See [`Successor::last_run`](crate::change::Successor::last_run).
+    pub last_run: Option<Run>,
+    /// Those of its key tree.
+    pub salts: Salts,
+    /// When the fleet has rested, as far as the operator could bound that.
+    pub rests: Vec<Rest>,
 }
 
 /// An announced epoch's places and keys.
@@ -78,6 +85,7 @@ pub struct Outfit {
     pub announcement: Vec<u8>,
     /// These are as in a [`Trailer`].
     pub rest: u8,
+    pub rests: Vec<Rest>,
     pub table_history: TableHistory,
     /// Whether the epoch was only a command when this was made.
     pub is_awaited: bool,
@@ -100,10 +108,11 @@ impl Enclosure {
         let [5..=ANNOUNCEMENT_LAYOUT, content @ ..] = signed else {
             return None;
         };
-        let mut it: (Charter, _, Trailer) =
+        let mut it: (Charter, Enclosure, Trailer) =
             postcard::from_bytes(&[content, &[0; 32]].concat()).ok()?;
         it.0.class.stated = Stated::from_bytes(&it.2.timetable).ok()?;
         it.0.class.reports = it.2.reports;
+        it.1.secrets.take_salts(&it.2.salts);
         Some(it)
     }
 

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::reports::CampKey;
 use quiet_mesh_core::{
-    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Class, Enclosure, Fork, KeyTree, Keys, Leaf,
-    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Stated, Terrain, Trailer,
+    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Class, Enclosure, Fork, KeyTree, Keys,
+    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Stated, StationId, Terrain, Trailer,
 };
 use quiet_mesh_upgrade::{convert_announcement, state_timetable};
 use serde::Deserialize;
@@ -25,12 +25,12 @@ pub(super) struct Announcement {
 }
 
 impl OperatorKey {
-    /// What the station at `leaf`, under these `forks`, is given during `epoch`.
-    pub fn recipient(&self, leaf: Leaf, forks: &[Fork], epoch: u32) -> Recipient {
+    /// What station `id` of `roster` is given, which is under these `forks`.
+    pub fn recipient(&self, roster: &Roster, id: StationId, forks: &[Fork]) -> Recipient {
         Recipient {
             operator: self.signing_key().verifying_key().to_bytes(),
             courier_key: self.derive("quiet-mesh relay"),
-            path: self.tree().path_keys(leaf, forks, epoch + 1),
+            path: (self.tree(roster)).path_keys(roster.leaf(id), forks, roster.epoch + 1),
         }
     }
 
@@ -43,7 +43,13 @@ impl OperatorKey {
         (keys, ground_secret): (&Keys, Option<&[u8; 32]>),
     ) -> Result<Vec<u8>> {
         let readers = roster.readers();
-        let secrets = Secrets::new(&self.tree(), roster.epoch, &readers, keys, ground_secret);
+        let secrets = Secrets::new(
+            &self.tree(roster),
+            roster.epoch,
+            &readers,
+            keys,
+            ground_secret,
+        );
         let enclosure = Enclosure {
             key_id: key_id.into(),
             terrain_id: terrain.id(),
@@ -80,8 +86,8 @@ impl OperatorKey {
         SigningKey::from_bytes(&self.derive("quiet-mesh operator's signature"))
     }
 
-    pub fn tree(&self) -> KeyTree {
-        KeyTree::new(&self.derive("quiet-mesh rovers' tree"))
+    pub fn tree(&self, roster: &Roster) -> KeyTree {
+        KeyTree::new(&self.derive("quiet-mesh rovers' tree")).salted(&roster.salts)
     }
 
     fn derive(&self, context: &str) -> [u8; 32] {
@@ -123,6 +129,9 @@ impl Roster {
             is_forced: self.is_forced,
             reports: self.class.reports,
             camp: self.camp,
+            last_run: self.last_run,
+            salts: self.salts.clone(),
+            rests: self.rests.clone(),
         }
     }
 
@@ -149,6 +158,9 @@ impl Roster {
             table_history: trailer.table_history,
             is_forced: trailer.is_forced,
             camp: trailer.camp,
+            last_run: trailer.last_run,
+            salts: trailer.salts,
+            rests: trailer.rests,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)
@@ -208,6 +220,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (7, "349f48cbf37b7c59"));
+        assert_eq!((LAYOUT, &digest[..16]), (8, "de4b74a5b6fa3d22"));
     }
 }

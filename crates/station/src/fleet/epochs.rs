@@ -102,6 +102,7 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         recipient: identity.recipient()?,
         announcement: identity.announcement()?,
         rest: identity.card.roster.rest,
+        rests: identity.card.roster.rests(),
         table_history: identity.card.roster.table_history.clone(),
         is_awaited: identity.is_awaited(),
     };

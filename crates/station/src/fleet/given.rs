@@ -2,7 +2,7 @@
 //!
 //! An epoch that never takes force may still have given a folder to new hardware. So the folder that it was
 //! made from notes what it took, and no later epoch takes the same. A copy that lacks the note goes on from
-//! the epoch in force.
+//! the epoch in force. It may then give a number or a leaf again, which is safe: names and keys differ by salts.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,6 +20,9 @@ const FILE: &str = "given.json";
 pub(super) struct Given {
     /// The highest number.
     pub epoch: u32,
+    /// When the latest was made.
+    #[serde(default)]
+    pub issued_ms: u64,
     /// The highest season that an earlier release may have begun, in an epoch that it took back.
     pub season: u32,
     /// The most ids.
@@ -31,6 +34,7 @@ pub(super) struct Given {
 impl Given {
     pub fn add(&mut self, epoch: &Roster) {
         self.epoch = self.epoch.max(epoch.epoch);
+        self.issued_ms = self.issued_ms.max(epoch.issued_ms);
         self.ids = self.ids.max(epoch.ids().end);
         self.spend_leaves(epoch, epoch.unused_leaf());
     }
@@ -47,12 +51,13 @@ impl Given {
         *unused = below.max(*unused);
     }
 
-    /// Adds any note in `folder`. One that is damaged must not bar a theft.
+    /// Adds any note in `folder`. One that is damaged must not bar a theft, and is as good as none.
     pub fn read(&mut self, folder: &Path) {
         let text = fs::read(folder.join(FILE)).unwrap_or_default();
         let noted: Given = serde_json::from_slice(&text).unwrap_or_default();
         (self.epoch, self.ids) = (self.epoch.max(noted.epoch), self.ids.max(noted.ids));
         self.season = self.season.max(noted.season);
+        self.issued_ms = self.issued_ms.max(noted.issued_ms);
         for (tree, below) in noted.leaves {
             let unused = self.leaves.entry(tree).or_default();
             *unused = below.max(*unused);

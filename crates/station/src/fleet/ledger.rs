@@ -29,6 +29,8 @@ pub(crate) struct Ledger {
     pub voters: Vec<Electorate>,
     /// When the last few timetables were on the air, from the oldest.
     pub calendars: Vec<Calendar>,
+    /// The ids whose present hardware was made for a theft.
+    pub spares: BTreeSet<StationId>,
 }
 
 impl Ledger {
@@ -67,8 +69,8 @@ impl Ledger {
         postcard::to_allocvec(self).expect("plain data")
     }
 
-    /// An announcement of an earlier release has none.
+    /// An announcement of 0.14.0 or before has none, and that of 0.15.0 ends before `spares`.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        postcard::from_bytes(bytes).unwrap_or_default()
+        postcard::from_bytes(&[bytes, &[0]].concat()).unwrap_or_default()
     }
 }

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Header};
-use quiet_mesh_core::{Class, MAX_EPOCH, Stated, Timing};
+use quiet_mesh_core::{Class, MAX_EPOCH, Numbering, Run, Stated, Timing};
 
 use super::given::Given;
 use super::roster::Roster;
@@ -14,14 +14,55 @@ const NS_IN_A_SECOND: u64 = 1_000_000_000;
 /// A fleet plays at least one of so many runs.
 const LONGEST_REST: u64 = 32;
 
+/// Rivals share a name once in so many times. It is less than a change takes, so the clock catches up.
+const SPREAD_MS: u64 = 1 << 20;
+
+/// A change can take force for so many runs after it was due, which is three hours at the usual period.
+const RUNS_OF_GRACE: Run = 18;
+
+/// A station that missed a change of the rest knows only that it began within these, so they are fewer.
+const RUNS_OF_GRACE_FOR_A_REST: Run = 8;
+
 impl Roster {
+    /// Makes this change due with `first_run`, after so many `runs` to spread. Unless it is a theft or a forced
+    /// vote, it lapses if it is much later, since the operator will have made other plans by then.
+    pub fn schedule(&mut self, first_run: Run, runs: Run, parent: &Roster) {
+        let pace = Run::from(parent.rest.max(1));
+        let grace = match self.rest == parent.rest {
+            true => RUNS_OF_GRACE * pace + 2 * runs,
+            false => RUNS_OF_GRACE_FOR_A_REST * pace,
+        };
+        self.first_run = first_run;
+        self.last_run = (!self.is_theft && !self.is_forced).then_some(first_run + grace);
+        self.note_rest(parent);
+    }
+
+    /// Goes on with the rests of `parent`, and bounds the number with which its own begins.
+    fn note_rest(&mut self, parent: &Roster) {
+        let [old, new] = [parent.rest, self.rest].map(|it| Run::from(it.max(1)));
+        let mut numbering = Numbering::resting(&parent.rests());
+        if old != new {
+            let latest = self.last_run.map_or(self.first_run, |it| it + old);
+            numbering.bound_change((old, new), self.first_run..=latest);
+        }
+        self.rests = numbering.rests;
+    }
+
     /// Takes a number that no epoch is known to have had, and names `parent`.
     pub(super) fn take_number(&mut self, parent: &Roster, given: &Given) -> Result<()> {
         self.epoch = parent.epoch.max(given.epoch) + 1;
         ensure!(self.epoch <= MAX_EPOCH, "no epoch is left");
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.issued_ms = (now.as_millis() as u64).max(parent.issued_ms + 1);
-        self.ancestors = parent.as_parent();
+        let (now_ms, latest_ms) = (
+            now.as_millis() as u64,
+            parent.issued_ms.max(given.issued_ms),
+        );
+        // The time is all that tells two rivals of one number apart. If it is behind, chance must do that.
+        self.issued_ms = match now_ms > latest_ms {
+            true => now_ms,
+            false => latest_ms + 1 + getrandom::u64()? % SPREAD_MS,
+        };
+        (self.ancestors, self.last_run, self.is_theft) = (parent.as_parent(), None, false);
         self.has_unknown_past = parent.has_unknown_past;
         Ok(())
     }
@@ -35,17 +76,15 @@ impl Roster {
     pub(super) fn keep_period(&mut self, parent: &Roster) -> Result<()> {
         let (fixed_s, asked_s) = (parent.period_s(), self.class.period_s);
         if asked_s != parent.class.period_s {
-            let wanted_s = self.period_s();
-            // A period that the run outgrows asks only for runs as often as they can be.
-            let is_any = asked_s < wanted_s && wanted_s <= fixed_s;
-            let rest = if is_any { 1 } else { wanted_s / fixed_s };
+            let rest = asked_s / fixed_s;
             ensure!(
-                is_any || wanted_s.is_multiple_of(fixed_s) && rest <= LONGEST_REST,
+                asked_s.is_multiple_of(fixed_s) && (1..=LONGEST_REST).contains(&rest),
                 "a fleet keeps its period of {fixed_s} s for life, so `period_s` cannot be {asked_s}. With a multiple, of up to {} s, it rests between runs",
                 fixed_s * LONGEST_REST
             );
             self.rest = if rest > 1 { rest as u8 } else { 0 };
         }
+        self.note_rest(parent);
         let wanted_s = Timing::of(&self.class).deadline_seconds();
         (self.class.period_s, self.class.stated) = (parent.class.period_s, parent.class.stated);
         if self.class != parent.class {

@@ -125,6 +125,11 @@ impl Roster {
         self.lineage == other.lineage
     }
 
+    /// Reads a roster's file at `path`, less the fence.
+    pub fn glance(path: &Path) -> Result<Self> {
+        Ok(OperatorFolder::glance(path)?.roster)
+    }
+
     /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
     pub fn load(path: &Path) -> Result<Self> {
         Ok(OperatorFolder::open(path)?.roster)

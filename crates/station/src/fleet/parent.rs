@@ -69,6 +69,11 @@ impl OperatorFolders {
         })
     }
 
+    /// The one that the operator has named.
+    pub fn named(&self) -> &Path {
+        &self.named
+    }
+
     /// From the oldest. Their rosters have no fences.
     pub fn all(&self) -> &[OperatorFolder] {
         &self.all

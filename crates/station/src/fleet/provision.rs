@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Fork, Keys, LEAVES, Ratchet, Role, ScheduleKind, Site, StationId, insecure_secret,
+    Fork, Keys, LEAVES, Ratchet, Role, Salts, ScheduleKind, Site, StationId, insecure_secret,
     operator_secret,
 };
 use rayon::prelude::*;
@@ -46,6 +46,8 @@ struct Draft {
     keys: Keys,
     key_id: String,
     is_seeded: bool,
+    /// Whether it gives a fence to a fleet that has none.
+    is_first_fence: bool,
     /// The files that the operator and every station get.
     shared: Extras<Vec<u8>>,
 }
@@ -136,12 +138,16 @@ fn announced(
     draft.roster.camp = draft.operator.camp_for(&roster.class);
     draft.keys = draft.keys.under(&draft.operator.0);
     draft.follow_rows_of(parent);
+    draft.is_first_fence = last.fence.is_none() && roster.fence.is_some();
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let (terrain, last_terrain) = (roster.terrain(site), last.terrain(parent.site.as_ref()));
-    let (ledger, may_lag) = (&mut draft.roster.ledger, !changes.have_all_followed);
+    let ledger = &mut draft.roster.ledger;
     let own = (terrain != last_terrain).then(|| terrain.moved_since(&last_terrain).collect());
-    let earlier = last.ledger.moved.iter().filter(|_| may_lag);
-    ledger.moved = earlier.chain(&own).cloned().reduce(|a, b| &a | &b);
+    // Nothing proves that every station has the earlier moves, and rovers must not bear on the length.
+    ledger.moved = (last.ledger.moved.iter())
+        .chain(&own)
+        .cloned()
+        .reduce(|a, b| &a | &b);
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
     ledger.leaves_given = roster.ledger.leaves_given;
     let mut unused = ledger.leaves_given..LEAVES;
@@ -152,7 +158,7 @@ fn announced(
     let leaves: Option<Vec<_>> = roster.ids().map(leaf).collect();
     ledger.set_leaves(&leaves.context("the key tree is full: carry this epoch by hand")?);
     draft.roster.lineage.clone_from(&last.lineage);
-    draft.roster.take_readers(last, may_lag, changes.aired);
+    draft.roster.take_readers(last, changes.aired);
     let secrets = (&draft.keys, site.map(|site| &site.secret));
     let announcement =
         (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
@@ -184,6 +190,7 @@ impl Draft {
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.has_ratchet, roster.camp) = (true, operator.camp_for(&roster.class));
         roster.ledger.take_tree(&Ledger::default());
+        roster.salts = Salts::default();
         roster.ledger.readers = Some(roster.readers());
         if !roster.ledger.is_whole() {
             roster.ledger.set_roles(&roster.roles());
@@ -197,6 +204,7 @@ impl Draft {
                 keys.unfenced()
             },
             is_seeded: source != Secret::Random,
+            is_first_fence: false,
             roster,
             operator,
             key_id,
@@ -236,7 +244,7 @@ impl Draft {
             let first = Some(self.roster.first_run).filter(|_| self.roster.epoch == 0);
             let began = parent.map_or(first, |it| it.began);
             first_run::note_in_new(out, began)?;
-            let (readers, tree) = (self.roster.readers(), self.operator.tree());
+            let (readers, tree) = (self.roster.readers(), self.operator.tree(&self.roster));
             let [rovers, relays] = [Role::Rover, Role::Relay].map(|it| readers.forks(&tree, it));
             stations.into_par_iter().try_for_each(|id| {
                 let folder = Folder::of(out, id);
@@ -297,9 +305,7 @@ impl Draft {
             key_id: self.key_id.clone(),
             roster: for_stations.clone(),
         };
-        let recipient = self
-            .operator
-            .recipient(roster.leaf(id), forks, roster.epoch);
+        let recipient = self.operator.recipient(roster, id, forks);
         let recipient = secret_bytes(&recipient);
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
@@ -314,7 +320,9 @@ impl Draft {
         }
         identity::write(&folder.epoch(roster.epoch), &card, &files, &keys)?;
         create_private_file(&folder.path().join(OWNER), card.owner().as_bytes())?;
-        if self.shared.contains_key(ANNOUNCEMENT) {
+        // Rovers on a fence speak only when invited, so a fleet's first relays would never hear of their epoch.
+        let speaks_first = self.is_first_fence && roster.link().voters().any(|it| it == id);
+        if self.shared.contains_key(ANNOUNCEMENT) && !speaks_first {
             create_private_file(&folder.epoch(roster.epoch).join(AWAITED), &[])?;
         }
         let boot = crate::machine::boot_in(Path::new("/")).unwrap_or_default();

@@ -8,8 +8,8 @@ use quiet_mesh_core::change::{Ancestors, Pending, Standing, Successor};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, RunTimes, Serial,
-    Site, StationId, TableHistory, Terrain, Timing, find_station, serial_of,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Rest, Role, Run, RunTimes,
+    Salts, Serial, Site, StationId, TableHistory, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub struct Roster {
     pub epoch: u32,
     /// The first run that this epoch may play. One that goes over the air also waits for a run to commit it.
     pub first_run: Run,
+    /// See [`Successor::last_run`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_run: Option<Run>,
     /// When the epoch was made, in ms since 1970, and always later than the one before it.
     #[serde(default)]
     pub(crate) issued_ms: u64,
@@ -43,6 +46,9 @@ pub struct Roster {
     /// If this is over 1, only the runs whose numbers it divides are played.
     #[serde(default, skip_serializing_if = "is_default")]
     pub rest: u8,
+    /// See [`Self::rests`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) rests: Vec<Rest>,
     /// Whether it shuts out hardware that was stolen, and so goes before a rival.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_theft: bool,
@@ -99,6 +105,9 @@ pub struct Roster {
     /// What the next epoch is made from.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) ledger: Ledger,
+    /// Those of its key tree.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) salts: Salts,
     /// What rovers need to open the rows that earlier epochs have sealed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) table_history: TableHistory,
@@ -126,6 +135,8 @@ impl Roster {
             lineage: None,
             epoch: 0,
             first_run: 0,
+            last_run: None,
+            salts: Salts::default(),
             class,
             algorithms,
             plain_fields: Vec::new(),
@@ -139,6 +150,7 @@ impl Roster {
             issued_ms: 0,
             ancestors: Ancestors::default(),
             rest: 0,
+            rests: Vec::new(),
             is_theft: false,
             is_forced: false,
             season: 0,
@@ -213,6 +225,16 @@ impl Roster {
         }
     }
 
+    /// Whether any hardware has the keys of `id`.
+    pub fn is_active(&self, id: StationId) -> bool {
+        self.has(id) && self.role(id) != Role::Retired
+    }
+
+    /// Whether that hardware took the place of one that was stolen, in the change that shut that out.
+    pub fn has_spare(&self, id: StationId) -> bool {
+        self.ledger.spares.contains(&id)
+    }
+
     /// What the operator calls `id`.
     pub fn name(&self, id: StationId) -> Option<&str> {
         self.names.get(usize::from(id))?.as_deref()
@@ -237,7 +259,16 @@ impl Roster {
         let fleet = (self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?;
         Ok(fleet
             .with_table_history(self.table_history.clone())
-            .resting(self.rest, &[]))
+            .resting(self.rest, &self.rests()))
+    }
+
+    /// When the fleet has rested, as far as the operator could bound that. Up to 0.15.0 none was noted.
+    pub(super) fn rests(&self) -> Vec<Rest> {
+        let (from, every) = (self.first_run, self.rest.into());
+        match self.rests.is_empty() && every > 1 {
+            true => vec![Rest { from, every }],
+            false => self.rests.clone(),
+        }
     }
 
     /// All of it that bears on consensus.

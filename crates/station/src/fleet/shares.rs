@@ -24,18 +24,20 @@ impl Roster {
         })
     }
 
-    /// Goes on with the key tree of `last`. Its grants stay if a station `may_lag` behind it.
-    pub(super) fn take_readers(&mut self, last: &Roster, may_lag: bool, aired: u32) {
+    /// Goes on with the key tree of `last`. Its grants stay, for any relay that has missed them.
+    pub(super) fn take_readers(&mut self, last: &Roster, aired: u32) {
         let roles = self.roles_by_leaf();
         let mut readers = last.ledger.readers.clone().unwrap_or_default();
         readers.lease(self.epoch, &roles);
+        self.salts.clone_from(&last.salts);
+        if (last.ledger.readers.as_ref()).is_none_or(|it| readers.differ_from(it)) {
+            (self.salts).add(self.epoch, self.serial(), self.ledger.leaves_given);
+        }
 
         let mut holders = BTreeMap::<_, [Vec<_>; 2]>::new();
-        let ungranted =
-            (last.ledger.moved.iter()).filter(|_| may_lag && last.ledger.readers.is_none());
+        let ungranted = (last.ledger.moved.iter()).filter(|_| last.ledger.readers.is_none());
         let mut in_doubt =
             BTreeSet::from_iter(ungranted.flatten().flat_map(|&id| last.stretch(id)));
-        readers.grants.retain(|_| may_lag);
         let would_leak = (readers.grants).extract_if(.., |it| {
             it.epoch > aired && it.is_open_to_the_retired(&roles)
         });
@@ -51,7 +53,7 @@ impl Roster {
         }
         (readers.grants).retain(|it| holders.contains_key(&it.square));
         for (&square, [lacking, all]) in holders.iter().filter(|it| !it.1[0].is_empty()) {
-            readers.grant(self.epoch, square, lacking, all);
+            readers.grant((self.epoch, &self.salts), square, lacking, all);
         }
         self.ledger.readers = Some(readers);
     }

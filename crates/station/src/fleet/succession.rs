@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::chain::Header;
+use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Catalog, FenceShape, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field,
+    Catalog, Class, FenceShape, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field,
 };
 
 use super::given::Given;
@@ -19,6 +20,8 @@ pub struct RosterChanges {
     pub reinstate: Vec<StationId>,
     /// Stations whose id and tally pass to new hardware, perhaps under a new name.
     pub replace: Vec<StationId>,
+    /// Stations whose hardware is stolen. Unless the rest says otherwise, a rover is retired and a relay replaced.
+    pub stolen: Vec<StationId>,
     /// Stations that may have another name, on the same hardware.
     pub rename: Vec<StationId>,
     /// Whether the fleet may change to a schedule that can hide it less well.
@@ -27,8 +30,6 @@ pub struct RosterChanges {
     pub committed: Option<Header>,
     /// An epoch that a station has begun, so that a thief may have recorded its announcement.
     pub aired: u32,
-    /// Whether every station has been seen in the last epoch, so that none needs its moves repeated.
-    pub have_all_followed: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
     /// The fixed stations that are to vote, or all if it is empty. With no old quorum, the vote is forced on them.
@@ -57,7 +58,7 @@ impl Roster {
     ) -> Result<Self> {
         self.class.stated = None;
         self.check_class(last, changes)?;
-        let changes = &self.staff_fence(last, changes)?;
+        let changes = &self.staff_fence(last, &self.shut_out_stolen(last, changes))?;
         for &id in &changes.reinstate {
             let station = last.describe(id);
             ensure!(last.role(id) == Role::Retired, "{station} is not retired");
@@ -75,10 +76,14 @@ impl Roster {
         self.relays.retain(stays);
         if let Some(mut fence) = self.fence.take() {
             fence.stations.retain(|relay| stays(&relay.id));
-            self.class.fence = None;
-            self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
-            self = self.on_fence_of(last).unwrap_or(self);
-            self.count_retired_relays(last);
+            if self.plays_as(last, &fence) {
+                (self.class.fence, self.fence) = (last.class.fence, last.fence.clone());
+            } else {
+                self.class.fence = None;
+                self =
+                    (self.fenced(fence)).context("the fence does not hold without the retired")?;
+                self.count_retired_relays(last);
+            }
         }
         for &id in &changes.replace {
             let is_retired = [last.role(id), self.role(id)].contains(&Role::Retired);
@@ -114,6 +119,20 @@ impl Roster {
         Ok(self)
     }
 
+    /// The `changes`, with each station that is stolen among those that they retire or replace.
+    fn shut_out_stolen(&self, last: &Roster, changes: &RosterChanges) -> RosterChanges {
+        let mut all = changes.clone();
+        for id in changes.stolen.iter().filter(|&&id| self.is_active(id)) {
+            match last.role(*id) {
+                _ if changes.retire.contains(id) || changes.replace.contains(id) => {}
+                Role::Rover => all.retire.push(*id),
+                Role::Relay => all.replace.push(*id),
+                Role::Retired => {}
+            }
+        }
+        all
+    }
+
     /// What `id` is, or was until it retired. None if it has never been on the air.
     pub fn former_role(&self, id: StationId) -> Option<Role> {
         let roles = [self.has(id).then(|| self.role(id)), self.ledger.role(id)];
@@ -130,17 +149,22 @@ impl Roster {
         (self.class.fence.iter_mut()).for_each(|it| it.retired = relays);
     }
 
-    /// This roster on the `last` one's fence, if only `travel_m` differs and invitations last no longer.
-    /// Each release works that out anew, and a change of the roster must not be one of the fence too.
-    fn on_fence_of(&self, last: &Roster) -> Option<Self> {
-        let (mut fence, standing) = (self.fence.clone()?, last.fence.as_ref()?);
-        let travel_m = std::mem::replace(&mut fence.design.travel_m, standing.design.travel_m);
-        let is_alike = (self.class.radio, &self.algorithms) == (last.class.radio, &last.algorithms);
-        (is_alike && fence == *standing && travel_m != standing.design.travel_m).then_some(())?;
-        let mut kept = self.clone();
-        kept.class.fence = None;
-        let kept = kept.fenced(fence).ok()?;
-        (kept.class.invited_seconds()? <= last.class.invited_seconds()?).then_some(kept)
+    /// Whether nothing that the timetable follows from has changed since the `last` epoch, given this `fence`. Each
+    /// release lays a fence out anew and works out its `travel_m`, but a change must alter only what it names.
+    fn plays_as(&self, last: &Roster, fence: &Fence) -> bool {
+        let (mut fence, Some(standing)) = (fence.clone(), &last.fence) else {
+            return false;
+        };
+        fence.design.travel_m = standing.design.travel_m;
+        let class = Class {
+            fence: last.class.fence,
+            stated: last.class.stated,
+            period_s: last.class.period_s,
+            ..self.class.clone()
+        };
+        let keeps_role = |id| !self.is_active(id) || last.former_role(id) == Some(self.role(id));
+        (&fence, &class, &self.algorithms) == (standing, &last.class, &last.algorithms)
+            && self.ids().all(keeps_role)
     }
 
     /// Keeps every input field as the stations' stores may hold it, or fails.
@@ -184,6 +208,11 @@ impl Roster {
         (self.gaps).retain(|&id, _| self.joined.get(&id) != Some(&self.epoch));
         let replaced = changes.replace.iter().map(|&id| (id, self.epoch));
         self.ledger.replaced = (last.ledger.replaced.clone().into_iter().chain(replaced)).collect();
+        let is_spare = |id: &StationId| match changes.replace.contains(id) {
+            true => changes.stolen.contains(id),
+            false => last.has_spare(*id) && self.is_active(*id),
+        };
+        self.ledger.spares = self.ids().filter(is_spare).collect();
         let role = |id| (last.former_role(id)).unwrap_or(self.role(id));
         let roles = Vec::from_iter(self.ids().map(role));
         self.ledger.set_roles(&roles);

@@ -1,0 +1,193 @@
+//! The list of stolen hardware in the operator's folder.
+//!
+//! A theft is a standing goal. It is listed before anything is signed, every later change shuts out whatever is
+//! listed and still in, and `fleet status` fails meanwhile. Each entry is an empty file, so none can be torn.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use quiet_mesh_core::{Role, StationId};
+use quiet_mesh_private::{create_private, create_private_folder};
+use quiet_mesh_station::{Folder, OperatorFolders, Roster};
+
+use super::via::Via;
+
+const LIST: &str = "stolen";
+
+/// One piece of stolen hardware. Its file is named `ID` or `ID-JOINED`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Hardware {
+    id: StationId,
+    /// The epoch that made its folder. None until a station that is with the fleet has shown who has the id.
+    joined: Option<u32>,
+}
+
+impl Hardware {
+    fn parse(name: &str) -> Option<Self> {
+        let (id, joined) = match name.split_once('-') {
+            Some((id, joined)) => (id, Some(joined.parse().ok()?)),
+            None => (name, None),
+        };
+        let id = id.parse().ok()?;
+        Some(Hardware { id, joined })
+    }
+
+    fn name(self) -> String {
+        match self.joined {
+            Some(joined) => format!("{}-{joined}", self.id),
+            None => self.id.to_string(),
+        }
+    }
+
+    /// Whether that epoch gives it keys. A theft's spare is meant only by its own number.
+    fn is_in(self, roster: &Roster) -> bool {
+        let id = self.id;
+        roster.is_active(id)
+            && (self.joined).map_or(!roster.has_spare(id), |it| it == roster.joined_in(id))
+    }
+}
+
+/// The lists of all the operator's folders that lie together.
+pub(super) struct Thefts {
+    /// The list that new entries go to. A dry run has none, and keeps them in memory.
+    home: Option<PathBuf>,
+    entries: Vec<(Hardware, PathBuf)>,
+}
+
+impl Thefts {
+    pub fn read(folders: &OperatorFolders) -> Result<Self> {
+        let mut entries = Vec::new();
+        for list in folders.all().iter().map(|it| it.path().join(LIST)) {
+            let files = match fs::read_dir(&list) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                files => files.and_then(Iterator::collect::<Result<Vec<_>, _>>),
+            };
+            let files = files.with_context(|| format!("cannot read {}", list.display()))?;
+            let entry =
+                |it: &fs::DirEntry| Some((Hardware::parse(it.file_name().to_str()?)?, it.path()));
+            entries.extend(files.iter().filter_map(entry));
+        }
+        let home = Some(folders.named().join(LIST));
+        Ok(Thefts { home, entries })
+    }
+
+    /// The same, for a command that writes nothing if it `is_dry`.
+    pub fn read_for(is_dry: bool, folders: &OperatorFolders) -> Result<Self> {
+        let mut thefts = Self::read(folders)?;
+        thefts.home.take_if(|_| is_dry);
+        Ok(thefts)
+    }
+
+    /// Lists the hardware that the operator has named, and returns its id. `via` is the station, if that is with the
+    /// fleet. Words that name no hardware for sure list nothing.
+    pub fn report(
+        &mut self,
+        (name, joined): (&str, Option<u32>),
+        via: Option<&Via>,
+        folders: &OperatorFolders,
+    ) -> Result<StationId> {
+        let (id, latest) = identify((name, joined), via, folders)?;
+        ensure!(
+            via.is_none_or(|it| it.status.station != id || !Hardware { id, joined }.is_in(latest)),
+            "that station is to be shut out: give --via another"
+        );
+        self.note(Hardware { id, joined })?;
+        Ok(id)
+    }
+
+    /// Says which hardware each bare id means, by the epoch `in_force` and any that is `pending`. The entries then
+    /// mean the same after any later change.
+    pub fn pin(&mut self, in_force: &Roster, pending: Option<&Roster>) -> Result<()> {
+        let (bare, pinned): (Vec<_>, _) =
+            (self.entries.drain(..)).partition(|it| it.0.joined.is_none());
+        self.entries = pinned;
+        for (it, file) in bare {
+            for roster in [in_force].into_iter().chain(pending) {
+                if it.is_in(roster) {
+                    let joined = Some(roster.joined_in(it.id));
+                    self.note(Hardware { joined, ..it })?;
+                }
+            }
+            if self.home.is_some() {
+                fs::remove_file(&file)
+                    .with_context(|| format!("cannot erase {}", file.display()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists what a `theft` shuts out of its `parent`, before another takes its place. Another copy may have signed it.
+    pub fn adopt(&mut self, theft: &Roster, parent: &Roster) -> Result<()> {
+        let is_out =
+            |&id: &StationId| parent.is_active(id) && !theft.has_stayed_since(parent.epoch, id);
+        parent.ids().filter(is_out).try_for_each(|id| {
+            let joined = Some(parent.joined_in(id));
+            self.note(Hardware { id, joined })
+        })
+    }
+
+    /// The ids whose stolen hardware has keys in that epoch.
+    pub fn still_in(&self, roster: &Roster) -> BTreeSet<StationId> {
+        let open = self.entries.iter().filter(|it| it.0.is_in(roster));
+        open.map(|it| it.0.id).collect()
+    }
+
+    fn note(&mut self, hardware: Hardware) -> Result<()> {
+        let mut file = PathBuf::new();
+        if let Some(list) = &self.home {
+            file = list.join(hardware.name());
+            let write = || {
+                create_private_folder(list)?;
+                create_private(&file)?.sync_all()?;
+                (list.ancestors().take(2)).try_for_each(|it| File::open(it)?.sync_all())
+            };
+            write().with_context(|| format!("cannot list the theft in {}", list.display()))?;
+        }
+        let entry = (hardware, file);
+        if !self.entries.contains(&entry) {
+            self.entries.push(entry);
+        }
+        Ok(())
+    }
+}
+
+/// The id that has this `name`, and the latest epoch that is known to be in force.
+fn identify<'a>(
+    (name, joined): (&str, Option<u32>),
+    via: Option<&'a Via>,
+    folders: &'a OperatorFolders,
+) -> Result<(StationId, &'a Roster)> {
+    let made = folders.all().iter().rev().map(|it| &it.roster);
+    let latest = (via.map(|it| &it.parent.roster).or(made.clone().next()))
+        .context("these folders have no epoch")?;
+    // Only the operator's folder of a change under way has its names.
+    let later = made.clone().filter(|it| it.is_child_of(latest));
+    let later = later.chain(via.and_then(|it| it.pending.as_ref()));
+    let id = (latest.find(name))
+        .or_else(|error| later.clone().find_map(|it| it.find(name).ok()).ok_or(error))?;
+    let (station, present) = (latest.describe(id), latest.joined_in(id));
+    match joined {
+        None if latest.has_spare(id) => {
+            let folder = (folders
+                .line_of(latest)
+                .find(|it| it.roster.epoch == present))
+            .map(|it| Folder::of(it.path(), id))
+            .filter(|it| it.path().exists())
+            .map_or(String::new(), |it| format!(" in {}", it.path().display()));
+            bail!(
+                "epoch {present} was made for a theft of {station}, and gave that id to a spare{folder}, so nothing has been changed. If the spare is stolen too, say --joined {present}"
+            )
+        }
+        Some(joined) => ensure!(
+            joined <= present
+                || latest.role(id) == Role::Retired && joined <= latest.epoch
+                || made.chain(later).any(|it| it.joined_in(id) == joined),
+            "no epoch {joined} is known to have given {station} new hardware"
+        ),
+        None => {}
+    }
+    Ok((id, latest))
+}
