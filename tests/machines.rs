@@ -74,6 +74,28 @@ fn an_image_on_another_machine_votes_only_once_it_is_bound_there_and_has_caught_
 }
 
 #[test]
+fn a_copied_folder_keeps_its_vote_only_if_the_operator_says_that_it_was_moved() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet_as(test_build, dir, "");
+    play_through(dir, 0);
+    drop(processes.remove(3));
+    drop(processes.remove(0));
+    let mut runs = 1..;
+    let mut commits_after = |options: &str| {
+        let said = common::printed(dir, format!("bind fleet/station-0 {options}").trim_end());
+        let _station = Process::station(dir, 0);
+        let has_committed = play_through(dir, runs.next().unwrap())["status"] == "committed";
+        assert_eq!(said.contains("keeps its vote"), has_committed, "{said}");
+        has_committed
+    };
+    assert!(commits_after(""), "it has not moved");
+    std::fs::rename(dir.join("fleet/station-0"), dir.join("original")).unwrap();
+    dir.copy("original", "fleet/station-0");
+    let answers = ["", "", "--moved", "", "--restored", "--moved"].map(commits_after);
+    assert_eq!(answers, [false, false, true, true, false, false]);
+}
+
+#[test]
 fn after_a_boot_a_machine_with_no_serial_votes_only_once_it_has_caught_up() {
     let dir = &Scratch::new();
     let mut processes = start_fleet_as(test_build, dir, "");

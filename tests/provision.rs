@@ -106,6 +106,7 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
         let has_vote = |&id: &u16| {
             link.margin(
                 Electorate {
+                    crates_age: 0,
                     epoch,
                     is_fixed: false,
                     quorum: 1,

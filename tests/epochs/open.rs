@@ -1,7 +1,7 @@
 //! Known issues of epochs and keys. Each fails at its last assertion, whose words it expects.
 
 use crate::erasure::keys_of;
-use crate::fleet::{Fleet, ROVERS};
+use crate::fleet::Fleet;
 use crate::succession::AIR;
 
 #[test]
@@ -27,21 +27,4 @@ fn known_issue_the_first_theft_after_an_upgrade_from_0_9_0_takes_three_runs() {
     let run = fleet.play_until(13..60, |_| fleet.status(0)["last_commit"]["epoch"] == 3);
     let theft = fleet.change("stolen fleet 5");
     assert!(theft["first_run"] == run + 3, "the theft is slow");
-}
-
-#[test]
-#[should_panic(expected = "every run aborts")]
-fn known_issue_a_recovery_waits_for_no_added_rover_that_is_still_off() {
-    let mut fleet = Fleet::huddled();
-    fleet.write("new.csv", "x_m,y_m\n30,5\n");
-    assert!(fleet.change("add fleet new.csv")["first_run"].as_u64() <= Some(4));
-    fleet.play(1..=4);
-    (4..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
-    fleet.play_through(5);
-    for id in 4..ROVERS {
-        fleet.erase(&format!("fleet/station-{id}/state"));
-        fleet.start_station(id);
-    }
-    fleet.play(6..=9);
-    assert!(fleet.result(0, 9)["count"] == ROVERS, "every run aborts");
 }

@@ -78,17 +78,18 @@ fn stores_that_are_lost_between_two_epochs_stop_no_run() {
     assert_eq!(fleet.result(0, 8)["season_sum"], 255);
 }
 
-/// Rover 0 changes over in time. The others play run 2 in the old epoch, and only then get the new one.
 #[test]
-fn but_a_rover_that_got_the_epoch_late_may_have_voted_since() {
+fn with_no_fence_a_recovery_waits_for_no_added_rover_that_is_still_off() {
     let mut fleet = Fleet::huddled();
-    fleet.make("next", "fleet", 2, "--unfenced");
-    fleet.give([0], "next");
-    fleet.play_through(1);
-    fleet.stations.remove(&0);
-    fleet.play_through(2);
-    assert_eq!(fleet.result(GONE, 2)["count"], ROVERS - 1);
-    fleet.give(1..GONE, "next");
-    let has_mark = |id| fleet.has(&format!("fleet/station-{id}/identity/epoch-1/in-time"));
-    assert_eq!(Vec::from_iter((0..GONE).filter(|&id| has_mark(id))), [0]);
+    fleet.write("new.csv", "x_m,y_m\n30,5\n");
+    assert!(fleet.change("add fleet new.csv")["first_run"].as_u64() <= Some(4));
+    fleet.play(1..=4);
+    (4..ROVERS).for_each(|id| drop(fleet.stations.remove(&id)));
+    fleet.play_through(5);
+    for id in 4..ROVERS {
+        fleet.erase(&format!("fleet/station-{id}/state"));
+        fleet.start_station(id);
+    }
+    fleet.play(6..=9);
+    assert_eq!(fleet.result(0, 9)["count"], ROVERS);
 }

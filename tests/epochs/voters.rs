@@ -58,7 +58,7 @@ fn the_relays_of_0_14_0_get_the_vote_from_its_rovers() {
 }
 
 #[test]
-fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
+fn a_relay_says_that_it_is_behind_and_votes_only_once_it_has_saved_its_mark() {
     let mut fleet = in_the_field();
     let (relay, root) = (ROVERS, fleet.dir().join("fleet"));
     let folder = Folder::of(&root, relay as u16);
@@ -76,12 +76,8 @@ fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
     let sound = json!(["votes", true, false, false]);
     assert_eq!(standing(&fleet), sound);
     fleet.stop(relay..relay + 1);
-    // As a crew puts a backup of the store on a new card. The second start must still know.
-    let backup = fleet.dir().join("backup");
-    (folder
-        .back_up(&backup)
-        .and_then(|()| folder.roll_back(&backup)))
-    .unwrap();
+    // The second start must still know.
+    folder.wipe().unwrap();
     (0..2).for_each(|_| fleet.restart(relay));
     assert_eq!(standing(&fleet), json!(["behind", false, true, true]));
     // From now on every run needs it.
@@ -93,11 +89,11 @@ fn a_relay_says_that_it_is_behind_and_votes_only_with_both_files() {
     );
 
     fleet.stop(relay..relay + 1);
-    let log = folder.path().join("identity/own-entry");
-    fs::remove_file(&log)
-        .and_then(|()| fs::create_dir(&log))
-        .unwrap();
     fleet.start_station(relay);
+    let mark = folder.path().join("identity/mark");
+    fs::remove_file(&mark)
+        .and_then(|()| fs::create_dir(&mark))
+        .unwrap();
     assert_eq!(fleet.census(3), "too-few-votes");
     assert_eq!(standing(&fleet), json!(["cannot-save", false, false, true]));
 }

@@ -48,6 +48,9 @@ pub struct Status {
     /// A fixed station's own part in that.
     #[serde(default)]
     pub voting: Option<Voting>,
+    /// On a fence, whether the station heard in its last run that no voter which entered was behind.
+    #[serde(default)]
+    pub voters_sound: bool,
     /// Every run's deadline.
     pub slots_per_run: Slot,
     /// Whether the radio is on the air.

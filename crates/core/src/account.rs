@@ -5,11 +5,11 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
-use core::ops::Range;
 
 use serde_json::Value;
 
 use crate::algorithms::{Values, places, rearranged};
+use crate::chain::{Disk, Header};
 use crate::fleet::lengths::gossip::claimant_room;
 use crate::snapshot::entry::bid_field;
 use crate::snapshot::orders::Brought;
@@ -21,7 +21,7 @@ use crate::storage::log::{Log, refuse};
 use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
 use crate::storage::snapshot_record::{self, Kept, Unwritten};
-use crate::storage::store::load;
+use crate::storage::store::{encode, load};
 use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
 use crate::{
@@ -34,16 +34,13 @@ pub(crate) struct Account {
     fleet: Arc<Fleet>,
     id: StationId,
     pub saver: Saver,
-    /// A fixed station's part. A parked rover has all the rest too, as a client.
+    /// A relay has only this part. A parked rover has all the rest too, as a client.
     pub voter: Voter,
     /// The newest that the rover holds.
     pub snapshot: Arc<Snapshot>,
-    /// What its entries say of its store, until it holds a proposal.
-    caveat: Option<Caveat>,
-    /// The runs that it has entered in a row, in one epoch, while it was behind.
-    entered_behind: Range<Run>,
-    /// See [`Node::vouch_for_changeover`](crate::Node::vouch_for_changeover).
-    pub has_changed_in_time: bool,
+    /// These two last until it holds a proposal.
+    has_lost_snapshot: bool,
+    is_copy: bool,
     /// Its folder's name, until it holds a proposal there.
     new_home: Option<u64>,
     /// Whether an earlier start may have taken orders.
@@ -72,9 +69,10 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.voter, &self.snapshot, self.caveat).hash(state);
+        (&self.saver, &self.voter, &self.snapshot).hash(state);
         (&self.outbox, self.committed, self.memos).hash(state);
-        (&self.saved_outbox, self.idle_run, &self.entered_behind).hash(state);
+        (&self.saved_outbox, self.idle_run).hash(state);
+        (self.has_lost_snapshot, self.is_copy).hash(state);
     }
 }
 
@@ -121,9 +119,8 @@ impl Account {
         let mut saver = Saver::new(keeper, head, lineage);
         saver.take_back_from(taken_back.chain(unproven).min());
         let mut account = Account {
-            caveat: is_behind.then_some(Caveat::Behind(0)),
-            entered_behind: 0..0,
-            has_changed_in_time: false,
+            has_lost_snapshot: is_behind,
+            is_copy: false,
             new_home: None,
             has_run,
             snapshot: Arc::new(snapshot),
@@ -199,18 +196,14 @@ impl Account {
 
     pub fn move_into(&mut self, home: u64) {
         self.new_home = Some(home);
-        if self.saver.lineage.home.is_some_and(|it| it != home) {
-            self.leave_quorums();
-        }
+        self.is_copy |= self.saver.lineage.home.is_some_and(|it| it != home);
+        self.voter.move_into(home);
     }
 
-    /// Until it has held a proposal, the station counts toward a quorum only if every voter has entered.
+    /// Until it has saved a proposal, the station counts toward a quorum only if the whole roster has entered.
     pub fn leave_quorums(&mut self) {
-        (self.caveat, self.voter.is_copy) = (Some(Caveat::Copied), true);
-    }
-
-    pub fn is_disk_sound(&self) -> bool {
-        self.caveat.is_none()
+        self.is_copy = true;
+        self.voter.forget_mark();
     }
 
     pub fn saved_at(&self) -> Option<Time> {
@@ -225,6 +218,7 @@ impl Account {
     /// Takes the first reading of the clock, or the first after a sleep. Once runs have started, even a
     /// folder that has never run may be the copy of one that has.
     pub fn wake(&mut self, time: Time) {
+        self.voter.wake(time.next_run());
         let is_first = time.run().is_none() && !self.is_recovering();
         (time.run()).inspect(|&run| self.saver.lineage.note_clock(run));
         self.outbox.started_before = Some(time.next_run()).filter(|_| self.has_run);
@@ -251,8 +245,7 @@ impl Account {
         self.snapshot = Arc::new(Snapshot::clone(&self.snapshot).adopted(fields, &next));
         self.memos = rearranged(&self.memos, &places(fields, next.fields()));
         self.saver.step(Step::Adopt(next.clone(), salt));
-        (self.fleet, self.entered_behind) = (next, 0..0);
-        self.has_changed_in_time = false;
+        self.fleet = next;
         Ok(())
     }
 
@@ -283,11 +276,7 @@ impl Account {
             self.saver.step(Step::Enter(run));
             return None;
         };
-        // Once the fence has the vote, a copy's claim is like any other.
-        let is_client =
-            fleet.fence().is_some() && self.snapshot.header().is_some_and(|it| it.voters.is_fixed);
-        let caveat = (self.caveat).filter(|&it| !is_client || it != Caveat::Copied);
-        let caveat = caveat.or(keeper.sits_out.then_some(Caveat::Cramped));
+        let caveat = (self.caveat(run)).or(keeper.sits_out.then_some(Caveat::Cramped));
         let committed = self.saver.head.committed.filter(|_| caveat.is_none());
         let mut entry = Entry {
             claim: keeper.claim(run, &self.snapshot, committed),
@@ -298,14 +287,8 @@ impl Account {
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
             makeup: 0,
         };
-        if let Some(Caveat::Behind(_)) = entry.caveat {
-            let runs = &mut self.entered_behind;
-            *runs = if runs.end == run { runs.start } else { run }..run + 1;
-            entry.tell_idle_runs(fleet, run - runs.start);
-            // An earlier epoch may have had its vote in a run of this number, or of a later one.
-            if run > 0 && run == fleet.link().start.run && !self.has_changed_in_time {
-                (entry.caveat, *runs) = (Some(Caveat::Copied), 0..0);
-            }
+        if let Some(Caveat::Behind(age)) = entry.caveat {
+            entry.tell_idle_runs(fleet, age);
         }
         let mut bundle = (self.saved_outbox).bundle(
             &self.outbox,
@@ -331,20 +314,46 @@ impl Account {
         Some((entry, bundle.filter(|_| has_values)))
     }
 
-    /// Saves the run's proposal. The vote follows the sync.
-    pub fn save_proposal(&mut self, proposal: &Proposal) {
-        self.entered_behind = 0..0;
-        self.keep(Kept::Proposal(proposal.clone()));
-        self.saver.vote_after(proposal.run());
+    /// What a rover's entry in `run` says of its disk.
+    fn caveat(&self, run: Run) -> Option<Caveat> {
+        let link = self.fleet.link();
+        let has_fence_the_vote = self.fleet.fence().is_some()
+            && (link.floor.is_fixed || self.snapshot.header().is_some_and(|it| it.voters.is_fixed));
+        if has_fence_the_vote {
+            return self.has_lost_snapshot.then_some(Caveat::Behind(0));
+        }
+        let held = (!self.has_lost_snapshot).then(|| self.snapshot.version(&self.fleet));
+        match self.voter.disk(link, run, held) {
+            Disk::Sound => None,
+            Disk::Behind { idle_from } => {
+                Some(Disk::age(idle_from, run).map_or(Caveat::Copied, Caveat::Behind))
+            }
+            Disk::Unmarked => Some(Caveat::Copied),
+        }
     }
 
-    /// The same at a fixed station, whose `replica` has the proposal of `run`.
-    pub fn save_replica(&mut self, run: Run, replica: Vec<u8>) {
-        self.voter.save(run, replica, &mut self.saver);
+    /// Saves the run's proposal, at a rover that has no vote.
+    pub fn save_proposal(&mut self, proposal: &Proposal) {
+        self.keep(Kept::Proposal(proposal.clone()));
+    }
+
+    /// The same at one that has. The vote follows the sync.
+    pub fn vote_for(&mut self, proposal: &Proposal) {
+        self.save_proposal(proposal);
+        let header = proposal.snapshot.header().expect("a proposal has a run");
+        self.voter.vote(header, &mut self.saver);
+    }
+
+    /// The same at a fixed station, whose `replica` has this `header`. Each has the same length, so the time of
+    /// the save shows nothing of the rovers.
+    pub fn save_replica(&mut self, header: Header, replica: &[u8]) {
+        self.saver.save_record(encode(Record::Replica, &replica));
+        self.voter.replica = Some(header);
+        self.voter.vote(&header, &mut self.saver);
         // A parked rover's lineage follows the snapshot that it has opened.
         if !self.fleet.is_rover(self.id) {
             let lineage = &mut self.saver.lineage;
-            lineage.newest_snapshot = lineage.newest_snapshot.max(Some(run));
+            lineage.newest_snapshot = lineage.newest_snapshot.max(Some(header.run));
             lineage.home = self.new_home.take().or(lineage.home);
         }
     }
@@ -356,8 +365,7 @@ impl Account {
             self.keep(Kept::Snapshot(Snapshot::clone(&snapshot)));
             self.saver.lineage.home = self.new_home.take().or(self.saver.lineage.home);
         }
-        (self.snapshot, self.caveat, self.entered_behind) = (snapshot, None, 0..0);
-        self.voter.is_copy &= self.fleet.index_of(self.id).is_some();
+        (self.snapshot, self.has_lost_snapshot, self.is_copy) = (snapshot, false, false);
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
@@ -398,8 +406,8 @@ impl Account {
     }
 
     fn may_lack_orders(&self) -> bool {
-        let is_blank = self.saver.lineage.newest_snapshot.is_none() && self.caveat.is_some();
-        bid_field(&self.fleet).is_some() && (is_blank || self.caveat == Some(Caveat::Copied))
+        let is_blank = self.saver.lineage.newest_snapshot.is_none() && self.has_lost_snapshot;
+        bid_field(&self.fleet).is_some() && (is_blank || self.is_copy)
     }
 
     /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no

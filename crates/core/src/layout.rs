@@ -8,4 +8,4 @@ pub use crate::storage::log::key::Key;
 pub use crate::storage::log::passed_over::list_passed_over;
 pub use crate::storage::log::records::{Given, Logged, Session, State};
 pub use crate::storage::log::{Gap, Log, Stint, Writer};
-pub use crate::storage::voter::doubt_replica;
+pub use crate::storage::voter::MarkRecord;

@@ -70,7 +70,12 @@ impl Chain {
             floor: last.floor,
             rovers: change.rovers.iter().enumerate().map(membership).collect(),
         };
-        let earlier = self.0.iter().map(Epoch::electorate).collect();
+        let both = |it: &Epoch| {
+            it.voters_without_crates()
+                .into_iter()
+                .chain([it.electorate()])
+        };
+        let earlier = self.0.iter().flat_map(both).collect();
         let taken = next.take_voters(last.floor, earlier, committed);
         next.start = self.start(change, next.floor);
         match taken {

@@ -48,6 +48,9 @@ pub struct Trial {
     /// With `--machines`, also break what the promises assume of clients. It must fail
     #[arg(long, requires = "machines")]
     pub unassuming: bool,
+    /// Also lose any disks and marks, for as long as one station holds the last commit, and keep one rover off
+    #[arg(long, conflicts_with = "machines")]
+    pub disks: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
     pub lasting: bool,
@@ -88,8 +91,11 @@ impl Trial {
         if self.machines {
             nemesis.mark_a_rover(self.unassuming, self.seed % 4 == 3);
         }
+        let absentee = self.disks.then(|| nemesis.lose_disks(self.runs));
         let is_reckless = nemesis.rage(self.runs, self.epochs);
         world.heal();
+        let has_waited = absentee.is_some_and(|it| !world.recovers_without(it, MAX_CALM_RUNS));
+        let is_stuck = self.disks && !world.recovers(None, MAX_CALM_RUNS);
         let last_ailing = self.lasting.then(|| {
             let run = world.play_with_lasting_faults(MAX_CALM_RUNS, &mut rng);
             world.heal();
@@ -102,10 +108,14 @@ impl Trial {
         world.repeat_dropped_keys();
         let mut verdict = world.finish();
         let is_short = |run| verdict.report.progress.short_runs.contains(&run);
-        if last_ailing.is_some_and(|run| is_short(run) && is_short(run - 1)) {
+        if has_waited {
+            verdict
+                .faults
+                .push("a recovery waited for a rover that was off".to_owned());
+        } else if last_ailing.is_some_and(|run| is_short(run) && is_short(run - 1)) {
             let stuck = "a lasting fault kept the others from progress";
             verdict.faults.push(stuck.to_owned());
-        } else if !recovered {
+        } else if !recovered || is_stuck {
             let stuck = format!("{MAX_CALM_RUNS} calm runs did not count every rover");
             verdict.faults.push(stuck);
         } else if !delivered {

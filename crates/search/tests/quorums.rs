@@ -33,7 +33,11 @@ fn rovers_with_lost_stores_wait_for_one_that_holds_the_last_commit() {
     assert_eq!(next_run_at(&mut world, 4), None);
     let report = world.sim().node(5).unwrap().status().last_run.unwrap();
     assert_eq!(report.stall, Some(Stall::TooFewDisks));
-    assert_eq!(report.awaited, [0, 1, 2]);
+    let wait = report.wait.unwrap();
+    assert_eq!(
+        (wait.absent, wait.newest, wait.wanted),
+        (vec![0, 1, 2], Some(0), Some(1))
+    );
 
     world.act_all([Start(0), Start(1)]);
     let result = next_run_at(&mut world, 4).unwrap().result;
@@ -51,11 +55,12 @@ fn a_rover_that_lacks_the_snapshot_also_names_those_that_are_awaited() {
     let mut world = after_a_bare_quorum();
     world.play_run();
     world.act_all([1, 2, 3, 4, 5, 6].map(Wipe));
+    world.act_all([1, 2, 3, 4, 5, 6].map(LoseMark));
     world.act_all([0, 1, 2, 3, 4, 5, 6].map(Start));
     assert_eq!(next_run_at(&mut world, 4), None);
     for id in 0..7 {
         let report = world.sim().node(id).unwrap().status().last_run.unwrap();
-        let told = (report.stall, report.awaited);
+        let told = (report.stall, report.wait.unwrap().absent);
         assert_eq!(told, (Some(Stall::TooFewDisks), vec![7]), "rover {id}");
     }
 }
@@ -65,6 +70,7 @@ fn one_sound_disk_is_enough_once_every_rover_is_heard() {
     let mut world = after_a_bare_quorum();
     world.play_run();
     world.act_all([1, 2, 3, 4, 5, 6, 7].map(Wipe));
+    world.act_all([1, 2, 3, 4, 5, 6, 7].map(LoseMark));
     world.act_all([1, 2, 3, 4, 5, 6, 7].map(Start));
     assert_eq!(next_run_at(&mut world, 4), None);
     world.act(Start(0));
@@ -74,11 +80,13 @@ fn one_sound_disk_is_enough_once_every_rover_is_heard() {
 }
 
 #[test]
-fn a_lost_store_counts_where_the_snapshot_is_of_the_run_before() {
+fn lost_stores_count_wherever_one_rover_has_the_run_of_their_marks() {
     let mut world = after_a_bare_quorum();
-    world.act(Wipe(4));
+    (0..70).for_each(|_| _ = world.play_run());
+    world.act_all([1, 2, 3, 4].map(Wipe));
     world.act_all([0, 1, 2, 3, 4].map(Start));
     assert_eq!(next_run_at(&mut world, 4).unwrap().result["follows"], 1);
+    world.assert_sound();
 }
 
 #[test]

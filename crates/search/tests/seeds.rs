@@ -93,6 +93,22 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
 }
 
 #[test]
+fn no_run_is_undone_while_one_station_holds_it_and_no_recovery_waits_for_another() {
+    let reached = [
+        "marks lost",
+        "recoveries by marks with a rover off",
+        "recoveries that may need every station",
+    ];
+    passes("--disks --cells", 0..150, &reached);
+    passes(
+        "--disks --cells --epochs --own-entries",
+        0..50,
+        &reached[..1],
+    );
+    passes("--disks", 0..50, &reached);
+}
+
+#[test]
 fn the_others_make_progress_while_some_stay_deaf_mute_or_dead() {
     let reached = ["stations with a lasting fault"];
     let on_a_fence = [reached[0], "owed runs with most rovers off"];

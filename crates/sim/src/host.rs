@@ -64,6 +64,8 @@ pub struct Host<S = MemoryStore> {
     pub keys: Keys,
     /// So does a fixed station's [copy of its link estimates](Node::recall_link_estimates).
     pub link_estimates: Option<Vec<u8>>,
+    /// And its [mark](Node::recall_mark).
+    pub mark: Option<Vec<u8>>,
     /// How the store's writes go from now on.
     pub disk: Disk,
     /// What it has reported, until someone takes that.
@@ -102,6 +104,7 @@ impl<S: Store> Host<S> {
         Ok(Host {
             node: Node::boot(fleet.clone(), id, keys.clone(), boot, &store)?,
             id,
+            mark: store.get(Record::Mark)?,
             store,
             keys,
             link_estimates: None,
@@ -127,6 +130,7 @@ impl<S: Store> Host<S> {
         self.crash();
         let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
         self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
+        self.node.recall_mark(self.mark.as_deref());
         (self.link_estimates.iter()).for_each(|it| self.node.recall_link_estimates(it));
         (self.power, self.salt) = (Power::Up, salt);
         Ok(())
@@ -178,7 +182,14 @@ impl<S: Store> Host<S> {
     pub fn end_write(&mut self, fault: Option<WriteFault>) {
         if let Some((write, _)) = self.writing.take() {
             let landed = fault != Some(WriteFault::Lost) && self.store.put(&write).is_ok();
-            self.node.written(landed && fault.is_none());
+            let is_synced = landed && fault.is_none();
+            if let Some((_, mark)) = write
+                .into_iter()
+                .find(|it| is_synced && it.0 == Record::Mark)
+            {
+                self.mark = Some(mark);
+            }
+            self.node.written(is_synced);
         }
     }
 

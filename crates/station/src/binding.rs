@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::SCRATCH_VARIABLE;
 use crate::folder::{Folder, replace_file};
 use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
+use crate::mark::MarkFile;
 
 /// The file `identity/machine`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Binding {
     machine: Machine,
-    /// Drawn at each move to another machine, and 0 before the first.
+    /// Set by `bind`, so that a moved folder keeps its [home](Self::home) and any other gets a new one.
     move_id: u64,
     /// If a boot has left in doubt which machine it is on: how many runs the station then had a snapshot of.
     doubted_at: Option<Run>,
@@ -127,17 +128,55 @@ fn file(folder: &Folder) -> PathBuf {
     folder.identity().join("machine")
 }
 
+/// How a folder has come to where it is. Only the operator can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It is the folder that the station last ran from, or a copy that was made since. It keeps its mark.
+    Moved,
+    /// It is from a backup, and the station may have voted since. It loses its mark.
+    Restored,
+}
+
 /// Binds the stopped station in `folder` to this machine. The caller vouches that it will run on no other.
-/// It is always taken for a move, since this process may see other serials than the station's.
-pub fn bind_to_this_machine(folder: &Folder) -> Result<()> {
+///
+/// Unless the `arrival` is given, it must `ask` about a folder that is not where it last ran. With no answer the
+/// station does without its mark, but a later call can still say that it was moved. Returns whether it has its mark.
+pub fn bind_to_this_machine(
+    folder: &Folder,
+    arrival: Option<Arrival>,
+    ask: impl FnOnce() -> Result<Option<Arrival>>,
+) -> Result<bool> {
     folder.check()?;
     let _lock = folder.lock()?;
-    let binding = Binding {
-        machine: Machine::this()?,
-        move_id: getrandom::u64().context("the system gives no randomness")?,
-        ..Binding::default()
+    let (machine, birth, mark) = (Machine::this()?, folder.birth()?, MarkFile::open(folder));
+    let last = Binding::load(folder).ok().flatten().unwrap_or_default();
+    let last_home = last.last_place.as_ref().map(|it| it.1 ^ last.move_id);
+    let marked_home = mark
+        .latest()
+        .and_then(|it| it.home)
+        .or(last_home.filter(|_| !mark.is_lost()));
+    let has_stayed =
+        marked_home == Some(birth ^ last.move_id) && machine.has_serials_of(&last.machine);
+    let arrival = match arrival {
+        None if has_stayed => Some(Arrival::Moved),
+        None => ask()?,
+        given => given,
     };
-    (binding.save(folder)).with_context(|| format!("cannot write {}", file(folder).display()))
+    let kept_home = marked_home.filter(|_| arrival == Some(Arrival::Moved));
+    let binding = Binding {
+        machine,
+        move_id: match kept_home {
+            Some(home) => home ^ birth,
+            None => getrandom::u64().context("the system gives no randomness")?,
+        },
+        last_place: None,
+        doubted_at: None,
+    };
+    if arrival == Some(Arrival::Restored) {
+        mark.erase().context("cannot erase identity/mark")?;
+    }
+    (binding.save(folder)).with_context(|| format!("cannot write {}", file(folder).display()))?;
+    Ok(kept_home.is_some())
 }
 
 #[test]

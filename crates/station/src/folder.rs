@@ -86,12 +86,6 @@ impl Folder {
         files.try_for_each(|file| remove_if_present(&file))
     }
 
-    /// Notes that a release has run here whose fixed stations vote. Returns whether this is the first.
-    pub(crate) fn mark_voter(&self) -> bool {
-        let mark = self.identity().join("may-have-voted");
-        matches!(mark.try_exists(), Ok(false)) && replace_file(&mark, &[]).is_ok()
-    }
-
     /// Fails, with what to do instead, unless this is a station's folder.
     pub fn check(&self) -> Result<()> {
         let path = self.0.display();

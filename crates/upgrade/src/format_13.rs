@@ -3,6 +3,7 @@
 //! The store and the log's second copy are converted apart, and compared afterwards. So what a step makes of a
 //! record of the log must follow from the records that both files have.
 
+pub(crate) mod marks;
 mod orders;
 
 use anyhow::Result;
@@ -14,7 +15,7 @@ use crate::records::Records;
 /// Converts the records of one subject. It goes by each record's own format, since a file can have several.
 type Step = fn(&mut Records, &Fleet, StationId) -> Result<()>;
 
-const STEPS: &[Step] = &[orders::convert];
+const STEPS: &[Step] = &[orders::convert, marks::unwrap_replica];
 
 /// All the `records` of one of `station`'s files, in today's layouts. An error says how they are damaged.
 pub fn to_format_13(records: Converted, fleet: &Fleet, station: StationId) -> Result<Converted> {

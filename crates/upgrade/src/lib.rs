@@ -31,6 +31,7 @@ use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
 pub use announcement::{Cargo, convert_announcement};
 pub use database::is_older_store;
 use fates::Evidence;
+pub use format_13::marks::{Traces, first_mark};
 pub use format_13::to_format_13;
 use head::Head;
 use keys::Takings;

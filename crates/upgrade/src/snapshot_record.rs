@@ -125,11 +125,13 @@ fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) 
             epoch,
             is_fixed: false,
             quorum: quorum_of(fleet.rovers()) as u16,
+            crates_age: 0,
         },
         false => Electorate {
             epoch: 0,
             is_fixed: false,
             quorum: u16::MAX,
+            crates_age: 0,
         },
     };
     (
@@ -140,6 +142,7 @@ fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) 
             season,
             voters,
             joining: None,
+            idle_from: None,
         }),
         season_from,
     )

@@ -6,8 +6,7 @@ use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
     Folder, Installed, OperatorFolder, RadioClock, Recovery, catch_up, epoch_of, epochs_held,
-    hand_announcement, install_epoch, mark_next_epoch, ratchet_beside, replace_lost_epochs,
-    station_of,
+    hand_announcement, install_epoch, ratchet_beside, replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -66,10 +65,6 @@ impl Rekey {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
             (next, format!("Erase {} now", from.display()))
         };
-        if !folder.is_in_use() {
-            // A mark that is missing only makes runs wait.
-            drop(mark_next_epoch(&folder, catalog));
-        }
         tell_station(&folder, &next, was_in)?;
         let beside = from.parent().filter(|_| from.is_file());
         (folder.take_names(beside.unwrap_or(&from), catalog))

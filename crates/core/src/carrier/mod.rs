@@ -37,6 +37,7 @@ impl Command {
             serial: self.serial,
             since: run,
             ends_fence: self.ends_fence,
+            is_deferred: false,
         })
     }
 }

@@ -56,11 +56,27 @@ pub struct RunReport {
     pub heard: Vec<StationId>,
     /// The relays that the root did not hear of, if word of that arrived.
     pub relays_down: Option<Vec<StationId>>,
-    /// With [`Stall::TooFewDisks`], the first few of the voters that the fleet waits for.
-    pub awaited: Vec<StationId>,
+    /// What would end a [`Stall::TooFewDisks`].
+    pub wait: Option<Wait>,
+    /// On a fence, whether word arrived that no voter which entered was behind.
+    #[serde(skip)]
+    pub are_disks_sound: bool,
     /// The battery levels that arrived, in percent, rounded down to 5. Each fixed station's is due in one run of 8.
     #[serde(skip)]
     pub batteries: Vec<(StationId, u8)>,
+}
+
+/// What the voters wait for, when too many of them have lost what they saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The run of the newest snapshot that an entry named. Forcing the vote gives up every later one.
+    pub newest: Option<Run>,
+    /// Any station that holds this run, or a later one, would be enough. None if too few voters have marks.
+    pub wanted: Option<Run>,
+    /// How many of the voters that entered have no mark.
+    pub unmarked: usize,
+    /// The first few of the stations that did not enter: on a fence the fixed ones, and otherwise the rovers.
+    pub absent: Vec<StationId>,
 }
 
 impl RunReport {
@@ -80,13 +96,12 @@ impl RunReport {
 }
 
 impl WhyNot {
-    /// The reason, and the voters that are awaited.
-    pub(crate) fn into_stall(self) -> (Stall, Vec<StationId>) {
+    pub(crate) fn into_stall(self) -> (Stall, Option<Wait>) {
         match self {
-            WhyNot::NoQuorum => (Stall::TooFewRovers, Vec::new()),
-            WhyNot::NeedsSnapshot => (Stall::FetchingSnapshot, Vec::new()),
-            WhyNot::Awaits(rovers) => (Stall::TooFewDisks, rovers),
-            WhyNot::TooLong => (Stall::ProposalTooLong, Vec::new()),
+            WhyNot::NoQuorum => (Stall::TooFewRovers, None),
+            WhyNot::NeedsSnapshot => (Stall::FetchingSnapshot, None),
+            WhyNot::Awaits(wait) => (Stall::TooFewDisks, Some(wait)),
+            WhyNot::TooLong => (Stall::ProposalTooLong, None),
         }
     }
 }

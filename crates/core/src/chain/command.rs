@@ -7,6 +7,11 @@ use super::{Disk, Entrant, Epoch, Header, Named};
 use crate::StationId;
 
 impl Header {
+    /// The change that takes force once it has committed.
+    pub fn begins(&self) -> Option<Named> {
+        self.command.filter(|it| !it.is_deferred)
+    }
+
     /// Whether the rovers may be voting already. Its run then has no members and no result.
     pub fn is_void(&self) -> bool {
         self.command
@@ -41,7 +46,15 @@ impl Epoch {
                     .any(|it| it.snapshot == Some(self.version(base)))
         });
         let new = offered.filter(|_| is_voters_own && is_quorum(&|it| hold(it.id)));
-        header.command = (header.command.filter(may_have_committed)).or(new);
+        let has_holders =
+            || header.is_quorum(self, voters.iter().map(|it| it.id).filter(|&it| hold(it)));
+        // A voter that it shuts out holds no keys of it, and may be needed for a quorum.
+        let kept = header.command.filter(may_have_committed).map(|it| Named {
+            is_deferred: offered.is_some_and(|own| own.serial == it.serial) && !has_holders(),
+            ..it
+        });
+        header.command = kept.or(new);
+        header.idle_from.take_if(|_| header.command.is_some());
         header
     }
 }

@@ -1,6 +1,6 @@
 //! What the operator signs.
 
-use alloc::collections::BTreeSet;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,9 @@ use crate::{Role, Run, StationId};
 
 /// Fewer fixed stations are only what is left of an earlier fence.
 const LEAST_FENCE: usize = 8;
+
+/// A stored [`Electorate`] has 15 bits for it.
+const MOST_CRATES_AGE: u32 = (1 << 15) - 1;
 
 /// All of an epoch that bears on consensus. It stands alone: a station needs none before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +58,13 @@ pub struct Electorate {
     pub is_fixed: bool,
     /// How many of them make a quorum.
     pub quorum: u16,
+    /// Unless it is 0, they leave out the stations that joined so many epochs before, which may be in their crates.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub crates_age: u16,
+}
+
+fn is_zero(number: &u16) -> bool {
+    *number == 0
 }
 
 impl Start {
@@ -87,9 +97,15 @@ impl Start {
 }
 
 impl Electorate {
-    /// The greater got the vote later. Within one epoch it has only ever passed from rovers to fixed stations.
-    pub(super) fn rank(self) -> (u32, bool) {
-        (self.epoch, self.is_fixed)
+    /// The greater got the vote later. Within one epoch it has only ever passed from rovers to fixed stations, and
+    /// from some of them to all.
+    pub(super) fn rank(self) -> (u32, bool, bool) {
+        (self.epoch, self.is_fixed, self.crates_age == 0)
+    }
+
+    /// The epoch whose new stations they leave out.
+    fn crates(self) -> Option<u32> {
+        (self.crates_age > 0).then(|| self.epoch.saturating_sub(self.crates_age.into()))
     }
 }
 
@@ -110,6 +126,7 @@ impl Epoch {
                 epoch: number,
                 is_fixed: false,
                 quorum: quorum_of(rovers.iter().flatten().count()) as u16,
+                crates_age: 0,
             },
             rovers,
             fixed: Vec::new(),
@@ -131,7 +148,28 @@ impl Epoch {
             epoch: self.number,
             is_fixed: !self.fixed.is_empty(),
             quorum: quorum_of(self.voters().count()) as u16,
+            crates_age: 0,
         }
+    }
+
+    /// Its voters, less the largest batch of an earlier epoch that has not been seen to get the vote. That may stay in
+    /// its crates for weeks, and meanwhile spares must get the votes of the stations that they replace.
+    pub fn voters_without_crates(&self) -> Option<Electorate> {
+        let (own, mut batches) = (self.electorate(), BTreeMap::new());
+        let joined =
+            (self.voters()).filter_map(|id| Some(self.membership(own.is_fixed, id)?.since));
+        let is_waiting =
+            |&since: &u32| since > self.floor.epoch || Some(since) == self.floor.crates();
+        for since in joined.filter(is_waiting).filter(|&it| it < self.number) {
+            *batches.entry(since).or_insert(0) += 1;
+        }
+        let (since, crates) = batches.into_iter().max_by_key(|it| it.1)?;
+        let left = Some(self.voters().count() - crates).filter(|&it| it > 0)?;
+        Some(Electorate {
+            quorum: quorum_of(left) as u16,
+            crates_age: Some(self.number - since).filter(|&it| it <= MOST_CRATES_AGE)? as u16,
+            ..own
+        })
     }
 
     /// Those to whom its rovers pass the vote. The relays of a move may still be in their crates, so the last epoch
@@ -152,6 +190,7 @@ impl Epoch {
                 epoch: since - 1,
                 is_fixed: true,
                 quorum: quorum_of(before(since)) as u16,
+                crates_age: 0,
             })
     }
 
@@ -172,13 +211,17 @@ impl Epoch {
     /// Whether station `id` of this epoch is among `voters`.
     pub fn is_among(&self, voters: Electorate, id: StationId) -> bool {
         debug_assert!(voters.epoch <= self.number);
-        let membership = match voters.is_fixed {
+        (self.membership(voters.is_fixed, id))
+            .is_some_and(|it| it.includes(voters.epoch) && Some(it.since) != voters.crates())
+    }
+
+    fn membership(&self, is_fixed: bool, id: StationId) -> Option<&Membership> {
+        match is_fixed {
             true => {
                 (self.fixed.binary_search_by_key(&id, |it| it.0).ok()).map(|at| &self.fixed[at].1)
             }
             false => self.rovers.get(id.into()),
-        };
-        membership.is_some_and(|it| it.includes(voters.epoch))
+        }
     }
 
     /// The ids of its rovers.

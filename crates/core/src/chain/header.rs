@@ -1,11 +1,10 @@
 //! Whose entries and votes a proposal needs. The snapshot says, by joint consensus.
 
-use alloc::vec::Vec;
 use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Electorate, Epoch};
+use super::{Disk, Electorate, Epoch, Mark};
 use crate::basics::serial::number_of;
 use crate::{Run, StationId};
 
@@ -23,9 +22,13 @@ pub struct Header {
     pub voters: Electorate,
     /// And of these, who take over once it has committed.
     pub joining: Option<Electorate>,
-    /// The change that takes force once it has committed.
+    /// The change that takes force once it has committed, unless that is deferred.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub command: Option<Named>,
+    /// Set if its run is **idle**: no rover has entered, and it changes neither the epoch nor the voters. So was
+    /// every run from this one on that it builds on.
+    #[serde(skip)]
+    pub idle_from: Option<Run>,
 }
 
 /// A command, as a header names it.
@@ -38,6 +41,9 @@ pub struct Named {
     /// Whether it takes the fence away, and with that the voters whom a joint step would need.
     #[serde(default)]
     pub ends_fence: bool,
+    /// Whether too few voters hold it for now. Any may then vote for the run, whose commit does not begin it.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub is_deferred: bool,
 }
 
 /// Names a snapshot in an entry. The greater is the newer.
@@ -72,18 +78,6 @@ pub struct Entrants<'a> {
     pub rovers: &'a [Entrant],
 }
 
-/// A station's disk is sound again once it has held a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Disk {
-    /// It has every proposal that the station has voted for, as far as it can tell.
-    Sound,
-    /// Its store is gone or old, but it is sure to have voted in none of so many runs before this one.
-    /// If those reach the epoch's first run, it has voted in no run from that number on in an earlier epoch.
-    Behind(u16),
-    /// Its folder is a copy, and the original may be voting. Or it is behind, and cannot say even that much.
-    Copied,
-}
-
 /// Whether a station may enter, endorse or save in `run`. `endorsed` is the last run in which it may have
 /// endorsed a proposal. That is ahead of the fleet's only if it has kept a shorter period than theirs.
 pub fn may_enter(run: Run, endorsed: Option<Run>) -> bool {
@@ -114,13 +108,12 @@ impl Epoch {
         if base.is_some_and(|it| it.run >= run || it.epoch > self.number) {
             return None;
         }
-        let (own, counted) = (self.electorate(), |of| {
-            self.counted(run, base, entrants, of)
-        });
+        let (own, version) = (self.electorate(), base.map(|it| self.version(it)));
+        let counted = |voters: Electorate| self.counted(version, entrants, voters.is_fixed);
         let (mut voters, mut joining) = self.voters_after(base, entrants);
         // Rovers cannot vote on a fence. A quorum of their entries shows their last commit, and that it is the last.
         if own.is_fixed && !voters.is_fixed {
-            let rovers = counted((voters, joining));
+            let rovers = counted(voters);
             let mut all = [voters].into_iter().chain(joining);
             all.all(|it| self.margin(it, rovers.iter().copied()) >= 0)
                 .then_some(())?;
@@ -132,7 +125,7 @@ impl Epoch {
         if own.is_fixed && self.has_lost_commit(base, entrants) {
             return None;
         }
-        let counted = counted((voters, joining));
+        let counted = counted(voters);
 
         // New stations may still be in their crates, so the vote moves only if it can then spare as many.
         let margin = |voters| self.margin(voters, counted.iter().copied());
@@ -141,15 +134,26 @@ impl Epoch {
         let has_come = voters != own
             && (margin(own) >= margin(voters)
                 || own.quorum <= voters.quorum && 4 * margin(own) >= 3 * most());
+        let without_crates = || {
+            (self.voters_without_crates())
+                .filter(|&it| it.rank() > voters.rank() && margin(it) > margin(voters))
+        };
+        let joining = (joining.or(has_come.then_some(own))).or_else(without_crates);
+        let command = base
+            .filter(|it| it.epoch == self.number)
+            .and_then(|it| it.command);
+        // An era's first run matters, since a mark of that era is not met by any snapshot from before it.
+        let is_idle = entrants.rovers.is_empty()
+            && (joining, command) == (None, None)
+            && version.is_none_or(|it| it.is_current);
         let header = Header {
             run,
             epoch: self.number,
             season: base.map_or(self.season, |it| it.season.max(self.season)),
             voters,
-            joining: joining.or(has_come.then_some(own)),
-            command: base
-                .filter(|it| it.epoch == self.number)
-                .and_then(|it| it.command),
+            joining,
+            command,
+            idle_from: is_idle.then(|| base.map_or(0, |it| Mark::of(it).idle_from)),
         };
         header
             .is_quorum(self, counted.into_iter())
@@ -190,55 +194,6 @@ impl Epoch {
         entrants.rovers.iter().any(is_later) || is_empty && entrants.rovers.is_empty()
     }
 
-    /// The entrants whose word shows that these voters have committed nothing since `base`.
-    fn counted(
-        &self,
-        run: Run,
-        base: Option<&Header>,
-        entrants: Entrants,
-        (voters, joining): (Electorate, Option<Electorate>),
-    ) -> Vec<StationId> {
-        let version = base.map(|it| self.version(it));
-        let [fixed, rovers] = [entrants.fixed, entrants.rovers]
-            .map(|all| all.iter().filter(move |it| it.snapshot <= version));
-        let own = if voters.is_fixed { &fixed } else { &rovers };
-
-        // One that is behind may have voted for a newer snapshot, unless it has been idle since this one. While
-        // rovers voted, an earlier epoch may have had any run, so of its snapshots only the one just before this
-        // epoch's first run shows that.
-        let adjoins = |it: &Header| voters.is_fixed || it.run + 1 == self.start.run;
-        let telling =
-            base.filter(|it| it.epoch == self.number || adjoins(it) && self.version(it).is_current);
-        let is_newest = |idle: u16| telling.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
-        let is_sure = |it: &Entrant| match it.disk {
-            Disk::Sound => true,
-            Disk::Behind(idle) => is_newest(idle),
-            Disk::Copied => false,
-        };
-
-        // Or unless nobody is left to hold one. A fixed station has the last commit unless a whole quorum is in
-        // doubt, and a rover has the last that was told.
-        let are_all_rovers_here = rovers.clone().count() == self.ids().count();
-        let (mut are_all_here, mut has_witness) = (true, voters.is_fixed);
-        for voters in [voters].into_iter().chain(joining).filter(|it| it.is_fixed) {
-            let all = self.fixed.iter().filter(|it| it.1.includes(voters.epoch));
-            let here = fixed.clone().filter(|it| self.is_among(voters, it.id));
-            are_all_here &= here.clone().count() == all.count();
-            has_witness &= here.filter(|it| !is_sure(it)).count() < voters.quorum.into();
-        }
-        let is_known = match has_witness {
-            true => are_all_here,
-            false => are_all_rovers_here,
-        };
-        // With all here, no copy's original has a quorum elsewhere. A forced change gives up what copies lack.
-        let may_be_newest = || is_newest(0) || version.is_some_and(|it| !it.is_current);
-        let counts = |it: &&Entrant| match it.disk {
-            Disk::Copied => are_all_here && (is_known || voters.is_fixed && may_be_newest()),
-            _ => is_known || is_sure(it),
-        };
-        own.clone().filter(counts).map(|it| it.id).collect()
-    }
-
     /// The voters of a proposal on `base`, and any who are joining already. One change of the voters must
     /// commit before the next begins.
     pub(crate) fn voters_after(
@@ -276,6 +231,8 @@ impl Epoch {
 
 #[test]
 fn the_crates_of_a_move_get_no_vote_from_an_upgrade_until_they_have_come() {
+    use alloc::vec::Vec;
+
     use crate::Role::{Relay, Rover};
     let mut epoch = Epoch::first(1, &[&[Rover][..], &[Relay; 31]].concat(), 1);
     let joined = |id| super::Membership {
@@ -302,4 +259,44 @@ fn the_crates_of_a_move_get_no_vote_from_an_upgrade_until_they_have_come() {
     );
     let joint = draft(1, first, 31, 0);
     assert_eq!(draft(2, joint, 17, 0).unwrap().voters, epoch.electorate());
+}
+
+#[test]
+fn spares_get_the_vote_while_the_crates_of_a_move_stay_shut() {
+    use alloc::vec::Vec;
+
+    use crate::Role::{Relay, Rover};
+    let roles = [&[Rover][..], &[Relay; 39]].concat();
+    let first = Epoch::first(0, &roles, 1).fenced(1..14);
+    // Epoch 1 has brought 26 more, and epochs 2 to 4 have each replaced one of the first 13.
+    let joined = |id: StationId| super::Membership {
+        since: [u32::from(id > 13), u32::from(id) + 1][usize::from(id <= 3)],
+        ..Default::default()
+    };
+    let epoch = Epoch {
+        number: 4,
+        fixed: (1..40).map(|id| (id, joined(id))).collect(),
+        ..first
+    };
+    let draft = |run, base: Option<Header>, up: core::ops::Range<StationId>| {
+        let entrant = |id| Entrant {
+            id,
+            snapshot: base.map(|it| epoch.version(&it)),
+            has_committed: run > 0,
+            disk: Disk::Sound,
+        };
+        let (fixed, rovers) = (&Vec::from_iter(up.map(entrant)), &[]);
+        epoch.draft(run, base.as_ref(), Entrants { fixed, rovers })
+    };
+    assert_eq!(draft(0, None, 1..11), None);
+    let joint = draft(0, None, 1..14);
+    let alone = draft(1, joint, 1..9);
+    assert_eq!(
+        alone.map(|it| (it.voters.quorum, it.joining)),
+        Some((8, None))
+    );
+    assert_eq!(
+        draft(2, alone, 1..40).unwrap().joining,
+        Some(epoch.electorate())
+    );
 }

@@ -7,13 +7,16 @@ use super::{Electorate, Header, Named};
 use crate::Run;
 
 const FIXED: u32 = 1 << u16::BITS;
+const CRATES_SHIFT: u32 = u16::BITS + 1;
 
 /// Its first two forms have the bytes of an `Option`.
 #[derive(Serialize, Deserialize)]
 enum Tail {
     Plain,
     Joining(Electorate),
-    Naming(Option<Electorate>, Named),
+    Naming(Option<Electorate>, (u64, Run, bool)),
+    Idle(Run),
+    Deferring(Option<Electorate>, (u64, Run, bool)),
 }
 
 impl Serialize for Electorate {
@@ -21,7 +24,9 @@ impl Serialize for Electorate {
         if to.is_human_readable() {
             return Electorate::serialize(self, to);
         }
-        let quorum = u32::from(self.quorum) | (FIXED * u32::from(self.is_fixed));
+        let quorum = u32::from(self.quorum)
+            | (FIXED * u32::from(self.is_fixed))
+            | u32::from(self.crates_age) << CRATES_SHIFT;
         (self.epoch, quorum).serialize(to)
     }
 }
@@ -36,6 +41,7 @@ impl<'a> Deserialize<'a> for Electorate {
             epoch,
             is_fixed: quorum & FIXED != 0,
             quorum: quorum as u16,
+            crates_age: (quorum >> CRATES_SHIFT) as u16,
         })
     }
 }
@@ -46,9 +52,12 @@ impl Serialize for Header {
             return Header::serialize(self, to);
         }
         let tail = match (self.joining, self.command) {
-            (None, None) => Tail::Plain,
+            (None, None) => self.idle_from.map_or(Tail::Plain, Tail::Idle),
             (Some(joining), None) => Tail::Joining(joining),
-            (joining, Some(command)) => Tail::Naming(joining, command),
+            (joining, Some(it)) if it.is_deferred => {
+                Tail::Deferring(joining, (it.serial, it.since, it.ends_fence))
+            }
+            (joining, Some(it)) => Tail::Naming(joining, (it.serial, it.since, it.ends_fence)),
         };
         (self.run, self.epoch, self.season, self.voters, tail).serialize(to)
     }
@@ -60,10 +69,18 @@ impl<'a> Deserialize<'a> for Header {
             return Header::deserialize(from);
         }
         let (run, epoch, season, voters, tail) = <(Run, _, _, _, _)>::deserialize(from)?;
-        let (joining, command) = match tail {
-            Tail::Plain => (None, None),
-            Tail::Joining(joining) => (Some(joining), None),
-            Tail::Naming(joining, command) => (joining, Some(command)),
+        let named = |(serial, since, ends_fence), is_deferred| Named {
+            serial,
+            since,
+            ends_fence,
+            is_deferred,
+        };
+        let (joining, command, idle_from) = match tail {
+            Tail::Plain => (None, None, None),
+            Tail::Joining(joining) => (Some(joining), None, None),
+            Tail::Naming(joining, command) => (joining, Some(named(command, false)), None),
+            Tail::Deferring(joining, command) => (joining, Some(named(command, true)), None),
+            Tail::Idle(from) => (None, None, Some(from)),
         };
         Ok(Header {
             run,
@@ -72,6 +89,7 @@ impl<'a> Deserialize<'a> for Header {
             voters,
             joining,
             command,
+            idle_from,
         })
     }
 }
@@ -89,10 +107,15 @@ fn a_header_of_0_14_0_keeps_its_bytes_and_a_later_one_reads_back() {
             serial: u64::MAX,
             since: 8,
             ends_fence: true,
+            is_deferred: true,
         }),
     );
+    header.voters.crates_age = 2;
     let bytes = postcard::to_allocvec(&header).unwrap();
     assert_eq!(postcard::from_bytes(&bytes), Ok(header));
     let json = serde_json::to_vec(&header).unwrap();
     assert_eq!(serde_json::from_slice::<Header>(&json).unwrap(), header);
+    (header.joining, header.command, header.idle_from) = (None, None, Some(7));
+    let bytes = postcard::to_allocvec(&header).unwrap();
+    assert_eq!(postcard::from_bytes(&bytes), Ok(header));
 }

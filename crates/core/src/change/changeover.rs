@@ -401,9 +401,14 @@ impl Changeover {
         let open_run = node.keys().run() + Run::from(self.is_between_runs(node));
         let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() >= open_run)
             && epoch.ancestors.end_in(self.holdings.in_force);
-        last.and_then(|it| it.command)
-            .is_some_and(|it| it.serial == epoch.serial)
-            || is_told && !knows_better
+        match last
+            .and_then(|it| it.command)
+            .filter(|it| it.serial == epoch.serial)
+        {
+            // An earlier run may have committed it, unheard.
+            Some(named) => is_told || !named.is_deferred,
+            None => is_told && !knows_better,
+        }
     }
 
     /// Whether it can change over with no break in its schedule.

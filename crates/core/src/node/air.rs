@@ -9,7 +9,6 @@ use crate::fence::timetable::Stage;
 use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
 use crate::storage::store::encode;
-use crate::storage::voter::Votes;
 use crate::{Fleet, Place, Plan, Record, Run, Slot, StationId, Store, Time};
 
 /// Link estimates, and a hash of the fence and the place that they were measured for.
@@ -126,57 +125,43 @@ impl Node {
     }
 
     /// Takes a `copy` of [`Record::LinkEstimates`] after a start, unless it is damaged or the store had later ones.
-    /// The driver keeps that apart from the store, since posts would hear the steps of power start again. It also
-    /// shows which votes the store lacks.
+    /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
     pub fn recall_link_estimates(&mut self, copy: &[u8]) {
         let stored_at = self.measured().and_then(|it| it.1.stored_at);
-        if let Some((measured, votes)) = read_link_estimates(copy) {
-            self.recall_votes(votes, measured.1.stored_at);
-            self.take_measured(Some(measured).filter(|it| stored_at < it.1.stored_at));
-        }
+        self.take_measured(read_link_estimates(copy).filter(|it| stored_at < it.1.stored_at));
     }
 
     /// Link estimates that cannot be read are measured again. A microcontroller has no room for their reader.
     pub(super) fn load_link_estimates(&mut self, store: &dyn Store) {
         if !IS_SMALL && let Ok(Some(bytes)) = store.get(Record::LinkEstimates) {
-            self.take_measured(read_link_estimates(&bytes).map(|it| it.0));
+            self.take_measured(read_link_estimates(&bytes));
         }
     }
 
     pub(super) fn save_link_estimates(&mut self) {
         if let Some(measured) = self.measured() {
             let (away_m, astray) = (measured.1.away_m, &measured.1.astray);
-            let all = (
-                &measured,
-                self.now,
-                away_m,
-                astray,
-                self.account.voter.votes,
-            );
+            let all = (&measured, self.now, away_m, astray);
             (self.account.saver).save_record(encode(Record::LinkEstimates, &all));
         }
     }
 }
 
-/// Earlier releases saved no votes, or no paths that are astray, and the earliest no time.
-fn read_link_estimates(bytes: &[u8]) -> Option<(Measured, Votes)> {
+/// Earlier releases saved no paths that are astray, and the earliest no time.
+fn read_link_estimates(bytes: &[u8]) -> Option<Measured> {
     let record = Record::LinkEstimates;
     let dated = || (record.decode(bytes)).or_else(|_| record.decode(bytes).map(|it| (it, None)));
     let placed = || {
         (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())))
     };
-    let read = (record.decode(bytes)).or_else(|_| placed().map(|it| (it, Votes::default())));
-    let (mut measured, votes): (Measured, _);
+    let mut measured: Measured;
     (
-        (
-            measured,
-            measured.1.stored_at,
-            measured.1.away_m,
-            measured.1.astray,
-        ),
-        votes,
-    ) = read.ok()?;
-    Some((measured, votes))
+        measured,
+        measured.1.stored_at,
+        measured.1.away_m,
+        measured.1.astray,
+    ) = placed().ok()?;
+    Some(measured)
 }
 
 pub(super) fn post(fleet: &Fleet, id: StationId) -> Option<[u8; 32]> {

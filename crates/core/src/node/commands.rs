@@ -57,7 +57,7 @@ impl Node {
     /// then saves nothing, so a commit shows that a quorum can go on, and hardware that is shut out has no vote.
     pub(super) fn lacks_named_command(&self) -> bool {
         let held = self.command.filter(|it| it.has_keys).map(|it| it.serial);
-        let named = self.proposal_header().and_then(|it| it.command);
+        let named = self.proposal_header().and_then(|it| it.begins());
         named.is_some_and(|it| Some(it.serial) != held)
             && self.fleet.may_vote(self.id)
             && !self.active().is_some_and(|it| it.is_decided())

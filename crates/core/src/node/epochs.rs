@@ -233,21 +233,8 @@ impl Node {
             .snapshot
             .run()
             .max(newest_snapshot)
-            .max(self.account.voter.newest)
+            .max(self.account.voter.replica.map(|it| it.run))
             .max(playing)
-    }
-
-    /// Whether the station is sure to have been in no run from `run` on.
-    pub fn has_kept_below(&self, run: Run) -> bool {
-        let by_clock = self.now.max(self.saved_at()).and_then(Time::run);
-        self.account.is_disk_sound() && by_clock.max(self.heard_run()) < Some(run)
-    }
-
-    /// Says that the station held its epoch while it [had kept below](Self::has_kept_below) the first run,
-    /// and the epoch before ended there. The driver keeps that apart from the store, and says it after each
-    /// start and change of epoch. It lets a rover whose store is lost count toward that run's quorum.
-    pub fn vouch_for_changeover(&mut self) {
-        self.account.has_changed_in_time = true;
     }
 
     /// The header of the last proposal that the station has seen decided since it started. Like an

@@ -188,7 +188,7 @@ impl Node {
     }
 
     /// Names the folder that the station runs from, by something that no copy of it has. Call it
-    /// before the first [`advance`](Self::advance). A copy counts toward no quorum until it has caught up.
+    /// before the first [`advance`](Self::advance). A copy has no mark until it has saved a proposal.
     pub fn move_into(&mut self, home: u64) {
         self.account.move_into(home);
     }
@@ -198,7 +198,7 @@ impl Node {
         self.account.doubt_orders_through(Some(Run::MAX));
     }
 
-    /// Has it count toward no quorum until it has caught up, as a copy does. It keeps its orders.
+    /// Has it do without its mark, as a copy does. It keeps its orders.
     pub fn leave_quorums(&mut self) {
         self.account.leave_quorums();
     }
@@ -353,13 +353,7 @@ impl Node {
         for &(run, _) in &saved.cargo.learned {
             (self.events).extend(self.is_over(run).then_some(Event::Learned(run)));
         }
-        let last_vote = &mut self.account.voter.votes.last;
-        *last_vote = saved.cargo.vote.max(*last_vote);
-        if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
-            && saved.cargo.vote == Some(run)
-        {
-            carrier.cast_vote();
-        }
+        self.cast_vote(saved.cargo.vote);
         self.take_part();
         let ended = saved.ended;
         let clones = ended.outcomes.iter().filter(|it| it.clone_heard);

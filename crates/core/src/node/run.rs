@@ -68,13 +68,17 @@ impl Node {
             return;
         };
         let (calendar, account) = (&self.fleet.link().start, &mut self.account);
-        if self.proposal_saved != Some(run) && self.endorsed.has_any_ahead_of(run, calendar) {
+        if !self.endorsed.has_any_ahead_of(run, calendar) {
+            account
+                .voter
+                .join_era(self.fleet.link(), &mut account.saver);
+        } else if self.proposal_saved != Some(run) {
             account.leave_quorums();
         }
         let (as_voter, as_rover) = (carrier.takes_voters_entry(), carrier.takes_own_entry());
         if (as_voter || as_rover) && self.endorsed.try_open(run, calendar, &mut account.saver) {
             if as_voter && !account.saver.holds_up(Record::Endorsed) {
-                carrier.enter_as_voter(account.voter.disk(self.fleet.link(), run));
+                carrier.enter_as_voter(account.voter.fixed_disk(self.fleet.link(), run));
             }
             if as_rover && let Some((entry, bundle)) = account.enter(run) {
                 carrier.enter(entry, bundle);
@@ -93,9 +97,6 @@ impl Node {
         self.last_header = self.proposal_header().or(self.last_header);
         let is_cut_short = self.worked.take_if(|it| it.is_cut_short).is_some();
         let is_idle = self.active().is_some_and(|it| it.is_idle());
-        if let Some(run) = self.playing.filter(|_| self.proposal_saved == self.playing) {
-            self.account.voter.note_vote(run, is_idle);
-        }
         let is_kept = !self.lacks_named_command() && !is_cut_short && !is_idle;
         let settled = self.playing.filter(|_| is_kept).and_then(|_| self.settle());
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {

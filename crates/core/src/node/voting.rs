@@ -1,17 +1,42 @@
-//! What a station saves before it votes, and how a fixed station gets that back.
+//! What a station saves before it votes, and how it gets that back.
+
+use alloc::vec::Vec;
 
 use super::Node;
 use crate::chain::Disk;
 use crate::snapshot::claim::OWNED_LATELY;
 use crate::snapshot::count;
-use crate::storage::voter::{Loss, Voter, Votes};
-use crate::{Store, StoreError, Time};
+use crate::storage::store::load;
+use crate::{Record, Run, Store, StoreError, Time};
 
 impl Node {
     /// What a fixed station's next entry will say of its disk. It is sound again once it has saved a proposal.
     pub fn voters_disk(&self) -> Option<Disk> {
-        let next_run = self.now.map_or(0, Time::next_run);
-        (self.fleet.index_of(self.id)).map(|_| self.account.voter.disk(self.fleet.link(), next_run))
+        let (voter, next_run) = (&self.account.voter, self.now.map_or(0, Time::next_run));
+        (self.fleet.index_of(self.id)).map(|_| voter.fixed_disk(self.fleet.link(), next_run))
+    }
+
+    /// Takes the last [`Record::Mark`] that the driver has kept apart from the store, or none, in place of the
+    /// store's own. Only such a copy shows that a store is old. Call it first of all after each start.
+    ///
+    /// The driver syncs that copy after the store, and before it reports the write.
+    pub fn recall_mark(&mut self, copy: Option<&[u8]>) {
+        self.account.voter.recall(copy);
+    }
+
+    /// Says that the write in flight is in the store, and its mark is kept. The vote then waits for no second copy.
+    pub fn vote_early(&mut self) {
+        let run = self.account.saver.release_vote();
+        self.cast_vote(run);
+    }
+
+    /// Votes in the run under way, if that is the one whose proposal is `saved` and marked.
+    pub(super) fn cast_vote(&mut self, saved: Option<Run>) {
+        if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
+            && saved == Some(run)
+        {
+            carrier.cast_vote();
+        }
     }
 
     /// Whether a fixed station is among its epoch's voters, or among earlier ones that still have the vote.
@@ -24,11 +49,6 @@ impl Node {
             .into_iter()
             .chain([link.electorate()])
             .any(|it| link.is_among(it, self.id))
-    }
-
-    /// Says that a store which had no [`first_replica`](crate::first_replica) at this start has lost none.
-    pub fn vouch_for_no_vote(&mut self) {
-        self.account.voter.note_blank(&mut self.account.saver);
     }
 
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
@@ -45,13 +65,11 @@ impl Node {
         };
         self.is_save_due = asked_ns + timing.save_ns() <= timing.ns_at(timing.cutoff_slot);
         match (
-            carrier.sealed_header().and_then(|_| carrier.replica()),
+            (carrier.sealed_header()).and_then(|it| Some((it, carrier.replica()?))),
             carrier.proposal(),
         ) {
-            (Some(replica), _) => account.save_replica(run, replica),
-            (None, Some(proposal)) if self.fleet.may_vote(self.id) => {
-                account.save_proposal(proposal)
-            }
+            (Some((header, replica)), _) => account.save_replica(header, &replica),
+            (None, Some(proposal)) if self.fleet.may_vote(self.id) => account.vote_for(proposal),
             (None, Some(proposal)) => {
                 self.is_save_due = account.is_logging(run) || account.saver.has_failed();
                 // So long after its last commit, a claim can name this entry only by its snapshot.
@@ -69,42 +87,17 @@ impl Node {
         store: &dyn Store,
         has_run: bool,
     ) -> Result<(), StoreError> {
-        let (until, carrier) = (self.latest_vote(), self.carrier.as_mut());
-        self.account.voter = Voter::load(store, (has_run, until), |it| {
-            self.last_header = carrier?.hold_replica(it);
-            self.last_header
-        })?;
-        self.note_loss();
+        let blank = || Record::Mark.encode(&crate::layout::MarkRecord::default());
+        let mark = store.get(Record::Mark)?.or((!has_run).then(blank));
+        self.recall_mark(mark.as_deref());
+        self.pass_on_replica(load::<Vec<u8>>(store, Record::Replica)?.as_deref());
+        self.last_header = self.account.voter.replica;
         Ok(())
     }
 
-    /// Takes the `votes` that an earlier start has `noted_at` that time.
-    pub(super) fn recall_votes(&mut self, votes: Votes, noted_at: Option<Time>) {
-        let (until, slot) = (self.latest_vote(), self.fleet.timing().cutoff_slot);
-        let run = until.1 - 1;
-        (self.account.voter).recall(votes, noted_at >= Some(Time::At { run, slot }), until);
-        self.note_loss();
-    }
-
-    fn note_loss(&mut self) {
-        if self.fleet.index_of(self.id).is_some() {
-            let replica = self.carrier.as_ref().and_then(|it| it.replica());
-            (self.account.voter).note_loss(replica, &mut self.account.saver);
-        }
-    }
-
-    /// Gives a new carrier the `replica` of the last.
+    /// Gives a new carrier the `replica` that the station has. One that it cannot read is as good as lost.
     pub(super) fn pass_on_replica(&mut self, replica: Option<&[u8]>) {
-        if let Some(bytes) = replica {
-            let header = self.carrier.as_mut().and_then(|it| it.hold_replica(bytes));
-            let until = self.latest_vote();
-            self.account.voter.note_held(header, until);
-        }
-    }
-
-    /// A bound on any that it has cast. Keys move on with each run, and outlive the store.
-    fn latest_vote(&self) -> Loss {
-        let run = self.keys.run();
-        (self.fleet.epoch(), run - run % self.fleet.rest() + 1)
+        let both = self.carrier.as_mut().zip(replica);
+        self.account.voter.replica = both.and_then(|(carrier, it)| carrier.hold_replica(it));
     }
 }

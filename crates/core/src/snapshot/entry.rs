@@ -25,11 +25,11 @@ const CAVEATS: [Caveat; 3] = [Caveat::Behind(0), Caveat::Copied, Caveat::Cramped
 /// Why an entry counts for less than another. It then names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Caveat {
-    /// The rover's store is gone or old, and it has held no proposal since. This start has entered so many
-    /// runs just before this one, so the rover has voted in none of them.
+    /// The rover's store is gone or old, and it has held no proposal since. Its [mark](crate::chain::Mark) has
+    /// this age.
     Behind(u16),
-    /// Its folder is a copy, whose original may be further or voting, or it was killed in a run of a wrong
-    /// clock. So a proposal of any run may rest on its id. It has held none since.
+    /// It has no mark: that is lost, or its folder is a copy, or it was killed in a run of a wrong clock. So a
+    /// proposal of any run may rest on its id.
     Copied,
     /// It has no values and is no member. They did not fit beside the lags of a very old snapshot, or
     /// only a commit can tell which of its inputs go on into a new season.
@@ -141,10 +141,9 @@ impl Entry {
         })
     }
 
-    /// Says that the rover is [behind](Caveat::Behind), and has been idle for so many `runs`. In gossip only
+    /// Says that the rover is [behind](Caveat::Behind), with a mark that is so many `runs` old. In gossip only
     /// its claim has room for that, whose basis it has no other use for.
-    pub fn tell_idle_runs(&mut self, fleet: &Fleet, runs: Run) {
-        let runs = runs.try_into().unwrap_or(u16::MAX);
+    pub fn tell_idle_runs(&mut self, fleet: &Fleet, runs: u16) {
         if fleet.fence().is_some() {
             self.caveat = Some(Caveat::Behind(runs));
         }

@@ -12,7 +12,7 @@ use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
 use crate::chain::{Entrant, Named};
-use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
+use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId, Wait};
 
 /// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
 /// of an owner. One that is missing can cost an `unknown`.
@@ -54,8 +54,8 @@ pub(crate) enum WhyNot {
     NoQuorum,
     /// Too few entries are left without those that name newer snapshots.
     NeedsSnapshot,
-    /// Too few are left without the rovers that are behind. These are the first of those not heard.
-    Awaits(Vec<StationId>),
+    /// Too few are left without the voters that are behind.
+    Awaits(Wait),
     TooLong,
 }
 
@@ -119,7 +119,7 @@ impl Proposal {
     #[must_use]
     pub fn naming(mut self, fleet: &Fleet, papers: Papers<'_>, command: Option<Named>) -> Self {
         let Papers { entries, base, .. } = papers;
-        let voters = super::quorum::entrants(fleet, entries);
+        let voters = super::quorum::entrants(fleet, self.run(), entries);
         let hold = |id| {
             (entries.binary_search_by_key(&id, |it| it.0))
                 .is_ok_and(|at| entries[at].1.holds_command)

@@ -1,12 +1,13 @@
 //! Whose entries are enough for a proposal, by the rules of the [chain](crate::chain).
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use super::{Caveat, Entry, Head, Snapshot, WhyNot, count};
+use super::{Caveat, Entry, Head, Snapshot, Version, WhyNot, count};
 use crate::chain::{Disk, Electorate, Entrant, Entrants};
-use crate::{Fleet, Run, StationId};
+use crate::{Fleet, Run, StationId, Wait};
 
-/// The most rovers that a report names.
+/// The most stations that a report names.
 const MOST_AWAITED: usize = 16;
 
 type Entries = Vec<(StationId, Entry)>;
@@ -36,7 +37,7 @@ impl Snapshot {
             // A row holds the count of a run in 32 bits.
             return Err(WhyNot::TooLong);
         }
-        let rovers = &self.witnesses(fleet, entries);
+        let rovers = &self.witnesses(fleet, run, entries);
         let Some(header) = (fleet.link()).draft(run, self.header(), Entrants { fixed, rovers })
         else {
             return Err(self.why_not(fleet, run, Entrants { fixed, rovers }));
@@ -56,12 +57,12 @@ impl Snapshot {
         entries: &[(StationId, Entry)],
         fixed: &[Entrant],
     ) -> bool {
-        let rovers = &self.witnesses(fleet, entries);
+        let rovers = &self.witnesses(fleet, run, entries);
         (fleet.link()).takes_from_rovers(run, self.header(), Entrants { fixed, rovers })
     }
 
     /// On a fence any commit since this snapshot shows that, though the rover has heard a proposal after it.
-    fn witnesses(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
+    fn witnesses(&self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
         let mut entries = entries.to_vec();
         for (_, it) in entries
             .iter_mut()
@@ -69,7 +70,7 @@ impl Snapshot {
         {
             it.committed = it.snapshot.map(|it| it.run);
         }
-        entrants(fleet, &entries)
+        entrants(fleet, run, &entries)
     }
 
     fn why_not(&self, fleet: &Fleet, run: Run, all: Entrants) -> WhyNot {
@@ -82,44 +83,48 @@ impl Snapshot {
         if count(self.run()) > run || heard.len() < quorum {
             return WhyNot::NoQuorum;
         }
-        if is_fenced
-            && all.rovers.iter().any(|it| it.snapshot > version)
-            && link.takes_from_rovers(run, self.header(), all)
-        {
-            return WhyNot::NeedsSnapshot;
-        }
-        let is_missing = |id: &StationId| heard.binary_search_by_key(id, |it| it.id).is_err();
-        let awaited = Vec::from_iter(link.voters().filter(is_missing).take(MOST_AWAITED));
-        if let Some(newer) = heard
-            .iter()
-            .filter_map(|it| it.snapshot)
-            .max()
-            .filter(|&it| Some(it) > version)
-        {
-            let counts = |it: &&Entrant| match it.disk {
-                Disk::Sound => true,
-                Disk::Behind(idle)
-                    if newer.is_current && newer.run + 1 + Run::from(idle) >= run =>
-                {
-                    true
-                }
-                _ => awaited.is_empty(),
-            };
-            return match heard.iter().filter(counts).count() >= quorum {
-                true => WhyNot::NeedsSnapshot,
-                false => WhyNot::Awaits(awaited),
-            };
-        }
-        let sound = |&it: &Entrant| Entrant {
-            disk: Disk::Sound,
-            ..it
+        let (voters, joining) = link.voters_after(self.header(), all);
+        let is_enough = |ids: &[StationId]| {
+            let mut both = [voters].into_iter().chain(joining);
+            both.all(|it| link.margin(it, ids.iter().copied()) >= 0)
         };
-        let [fixed, rovers] =
-            &[all.fixed, all.rovers].map(|it| Vec::from_iter(it.iter().map(sound)));
-        match link.draft(run, self.header(), Entrants { fixed, rovers }) {
-            Some(_) => WhyNot::Awaits(awaited),
-            None => WhyNot::NoQuorum,
+        let is_enough_on = |base| is_enough(&link.counted(base, all, voters.is_fixed));
+        let entered = if voters.is_fixed {
+            all.fixed
+        } else {
+            all.rovers
+        };
+        let may_fetch = !is_fenced || link.takes_from_rovers(run, self.header(), all);
+        let holders = all
+            .fixed
+            .iter()
+            .chain(all.rovers.iter().filter(|_| may_fetch));
+        let newest = holders.map(|it| it.snapshot).fold(version, Option::max);
+        // A newer snapshot may have other voters, so only its draft can show that there are too few.
+        let has_quorum = is_enough(&Vec::from_iter(entered.iter().map(|it| it.id)));
+        if !has_quorum || is_enough_on(newest) {
+            return match newest > version {
+                true => WhyNot::NeedsSnapshot,
+                false => WhyNot::NoQuorum,
+            };
         }
+        let marks = BTreeSet::from_iter(entered.iter().filter_map(|it| match it.disk {
+            Disk::Behind { idle_from } => idle_from.checked_sub(1),
+            Disk::Sound | Disk::Unmarked => None,
+        }));
+        let is_current = true;
+        let stations = (link.fixed.iter().map(|it| it.0)).chain(link.ids().filter(|_| !is_fenced));
+        let is_absent = |id: &StationId| heard.binary_search_by_key(id, |it| it.id).is_err();
+        WhyNot::Awaits(Wait {
+            newest: newest.map(|it| it.run),
+            wanted: (marks.into_iter())
+                .find(|&run| is_enough_on(Some(Version { is_current, run }))),
+            unmarked: entered
+                .iter()
+                .filter(|it| it.disk == Disk::Unmarked)
+                .count(),
+            absent: stations.filter(is_absent).take(MOST_AWAITED).collect(),
+        })
     }
 
     /// No fewer voters can add to this snapshot. Those that an epoch has added need not have come yet.
@@ -134,9 +139,9 @@ impl Snapshot {
             .into()
     }
 
-    /// The fewest rovers with which the next run could commit, if those of `entries` are among them.
-    pub fn rovers_needed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> usize {
-        let rovers = &entrants(fleet, entries);
+    /// The fewest rovers with which `run` could commit, if those of `entries` are among them.
+    pub fn rovers_needed(&self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> usize {
+        let rovers = &entrants(fleet, run, entries);
         let needed =
             |voters: Electorate| match fleet.link().margin(voters, entries.iter().map(|it| it.0)) {
                 _ if voters.is_fixed => 0,
@@ -150,12 +155,12 @@ impl Snapshot {
     }
 }
 
-pub(super) fn entrants(fleet: &Fleet, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
+pub(super) fn entrants(fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<Entrant> {
     let rovers = entries.iter().copied().filter(|it| fleet.is_rover(it.0));
-    rovers.map(entrant).collect()
+    rovers.map(|it| entrant(it, run)).collect()
 }
 
-fn entrant((id, entry): (StationId, Entry)) -> Entrant {
+fn entrant((id, entry): (StationId, Entry), run: Run) -> Entrant {
     Entrant {
         id,
         snapshot: entry.snapshot,
@@ -163,8 +168,10 @@ fn entrant((id, entry): (StationId, Entry)) -> Entrant {
             .snapshot
             .is_some_and(|it| Some(it.run) == entry.committed),
         disk: match entry.caveat {
-            Some(Caveat::Copied) => Disk::Copied,
-            _ => entry.idle_runs().map_or(Disk::Sound, Disk::Behind),
+            Some(Caveat::Copied) => Disk::Unmarked,
+            _ => entry
+                .idle_runs()
+                .map_or(Disk::Sound, |age| Disk::of_age(age, run)),
         },
     }
 }

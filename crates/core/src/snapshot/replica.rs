@@ -131,7 +131,7 @@ impl Replica {
 
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
-        (self.snapshot()).rovers_needed(&self.sealed, &self.under_like_ids(run, rows))
+        (self.snapshot()).rovers_needed(&self.sealed, run, &self.under_like_ids(run, rows))
     }
 
     /// The proposal with this `header`. Whatever the rovers have sent, there is one, and it has `len` bytes.

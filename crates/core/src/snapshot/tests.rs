@@ -32,6 +32,7 @@ fn papers<'a>(base: &'a Snapshot, entries: &'a [(StationId, Entry)]) -> Papers<'
 fn header(fleet: &Fleet, epoch: u32, run: Run) -> Option<Header> {
     let (season, voters, joining) = (0, fleet.link().floor, None);
     Some(Header {
+        idle_from: None,
         command: None,
         run,
         epoch,

@@ -428,6 +428,7 @@ fn only_the_first_run_that_names_the_end_of_the_fence_has_members_and_a_result()
     for (since, ends_fence, counts) in [(1, true, true), (0, false, true), (0, true, false)] {
         let mut header = (table.replica.next_header(1, &table.voter(), inputs.rows)).unwrap();
         header.command = Some(crate::chain::Named {
+            is_deferred: false,
             serial: 1,
             since,
             ends_fence,

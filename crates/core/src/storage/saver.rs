@@ -171,10 +171,9 @@ impl Prepared {
         self.write.as_ref()
     }
 
-    /// Says that the copy of the log beside the identity has missed it. A fixed station then casts no vote.
-    pub fn miss_second_copy(&mut self) {
-        let has_replica = |it: &Write| it.iter().any(|it| it.0 == Record::Replica);
-        self.after.may_vote = !self.write.as_ref().is_ok_and(has_replica);
+    /// Says that the mark in it could not be [kept apart](crate::Node::recall_mark). The station then casts no vote.
+    pub fn miss_mark(&mut self) {
+        self.after.may_vote = false;
     }
 
     /// The outcomes in it.
@@ -313,6 +312,11 @@ impl Saver {
     /// Whether a [saved](Self::save_record) change of `record` still waits for the disk.
     pub fn holds_up(&self, record: Record) -> bool {
         self.cargoes().any(|it| it.records.contains_key(&record))
+    }
+
+    /// The run whose vote waits for the write in flight, which from now on it does not.
+    pub fn release_vote(&mut self) -> Option<Run> {
+        self.in_flight.as_mut()?.vote.take()
     }
 
     pub fn vote_after(&mut self, run: Run) {

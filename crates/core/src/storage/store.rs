@@ -43,8 +43,10 @@ pub enum Record {
     Handovers,
     /// What a fixed station has measured.
     LinkEstimates,
-    /// A fixed station's sealed snapshot, or since when it has lacked one.
+    /// A fixed station's sealed snapshot.
     Replica,
+    /// What the station has last voted for. A driver [keeps it apart](crate::Node::recall_mark) if it can.
+    Mark,
     /// The runs in which the station may have endorsed a proposal that it never held.
     Endorsed,
     /// The numbers that no run had.
@@ -77,6 +79,7 @@ impl Record {
             Record::Rests => (41, 1),
             Record::Asks => (42, 0),
             Record::Replica => (43, 0),
+            Record::Mark => (44, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
@@ -112,6 +115,7 @@ impl Record {
             Rests,
             Asks,
             Replica,
+            Mark,
             Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)

@@ -1,6 +1,7 @@
 //! Draws the faults and inputs of one trial. Even their rates and kinds come from the seed, since
 //! a history with few kinds of fault goes deeper into each.
 
+mod disks;
 mod faults;
 mod marked;
 mod victims;
@@ -13,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use self::disks::Disks;
 use self::marked::{TURNS, Turn};
 use crate::{Action, Drive, Manner, World};
 
@@ -95,6 +97,7 @@ pub(crate) struct Nemesis<'a, D: Drive> {
     is_unassuming: bool,
     /// Whether the true time soon passes a clock that has run ahead.
     has_short_leads: bool,
+    disks: Option<Disks>,
     block: u64,
     later: BTreeMap<u64, Vec<Action>>,
 }
@@ -119,6 +122,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
             curiosity: [0.0, 0.3, 1.0][rng.random_range(0..3)],
             victim: rovers.choose(&mut rng).copied().filter(|_| rng.random()),
             is_reckless: rng.random_ratio(1, 16),
+            disks: None,
             block: 0,
             later: BTreeMap::new(),
             floods: floods.random_ratio(1, FLOODS_ONE_SEED_IN).then_some(floods),
@@ -148,6 +152,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
                 self.rekey();
             }
             self.strike();
+            self.strike_disks();
             if let Some(id) = self.world.marked {
                 self.strike_marked(id, runs);
             }
@@ -216,7 +221,13 @@ impl<'a, D: Drive> Nemesis<'a, D> {
     }
 
     fn may_lose_disk(&self, station: StationId, is_wipe: bool) -> bool {
-        self.is_reckless || self.world.can_spare_disk(station, is_wipe)
+        match self.disks {
+            Some(_) => {
+                self.world.has_another_holder(station)
+                    && (is_wipe || self.world.can_spare_an_image(station))
+            }
+            None => self.is_reckless || self.world.can_spare_disk(station, is_wipe),
+        }
     }
 
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.

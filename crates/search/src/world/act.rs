@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::answers::FLOOD;
 use super::machines::go_back_if_ahead;
-use super::{Action, Client, Manner, Sender, World};
+use super::{Action, Backup, Client, Manner, Sender, World};
 use crate::Drive;
 
 /// One more than a station holds in memory.
@@ -94,18 +94,36 @@ impl<D: Drive> World<D> {
             Action::Pause(_) | Action::CutPower(_) => {}
             Action::Backup(station) => {
                 let host = &self.sim[station];
-                let backup = (host.store.image(self.rng.random()), host.keys.clone());
+                let backup = Backup {
+                    store: host.store.image(self.rng.random()),
+                    keys: host.keys.clone(),
+                    mark: host.mark.clone(),
+                };
                 self.dossiers[usize::from(station)].backups.push(backup);
             }
             Action::Wipe(station) => {
-                self.lose_store(station, RecordedFault::Wipe, D::Image::default())
+                self.lose_store(station, RecordedFault::Wipe, D::Image::default());
             }
             Action::Rollback(station, age) => {
-                let all = &self.dossiers[usize::from(station)].backups;
-                if let Some((image, keys)) = all.iter().rev().nth(age).or(all.first()).cloned() {
-                    self.lose_store(station, RecordedFault::Rollback, image);
-                    self.sim[station].keys = keys;
+                if let Some(backup) = self.backup(station, age) {
+                    if !self.lose_store(station, RecordedFault::Rollback, backup.store) {
+                        self.sim[station].mark = backup.mark;
+                        self.dossiers[usize::from(station)].imaged_in =
+                            Some(self.witness.clock().run);
+                    }
+                    self.sim[station].keys = backup.keys;
                 }
+            }
+            Action::PutBack(station, age) => {
+                if let Some(backup) = self.backup(station, age) {
+                    self.lose_store(station, RecordedFault::Rollback, backup.store);
+                }
+            }
+            Action::LoseMark(station) => {
+                self.crash(station);
+                self.witness.count("marks lost", true);
+                self.sim[station].mark = None;
+                self.dossiers[usize::from(station)].lost_disk_in = Some(self.witness.clock().run);
             }
             Action::Disk(station, disk) => {
                 self.sim[station].disk = disk;
@@ -226,8 +244,13 @@ impl<D: Drive> World<D> {
         self.witness.count("roots killed in mid-run", is_root);
     }
 
-    /// Kills `station`, and gives it a store that holds `image`. Its log may outlive that.
-    fn lose_store(&mut self, station: StationId, kind: RecordedFault, mut image: D::Image) {
+    fn backup(&self, station: StationId, age: usize) -> Option<Backup<D::Image>> {
+        let all = &self.dossiers[usize::from(station)].backups;
+        all.iter().rev().nth(age).or(all.first()).cloned()
+    }
+
+    /// Kills `station`, and gives it a store that holds `image`. Returns whether its log outlives that.
+    fn lose_store(&mut self, station: StationId, kind: RecordedFault, mut image: D::Image) -> bool {
         let name = ["rollbacks", "wipes"][usize::from(kind == RecordedFault::Wipe)];
         self.ail(station, kind, name);
         // A station goes on when it cannot write the second copy of its log.
@@ -251,6 +274,7 @@ impl<D: Drive> World<D> {
             // A rollback takes the keys back too, so its identity is not intact.
             self.witness.event(RecordedEvent::LogKept { station });
         }
+        keeps_log
     }
 
     fn power_off(&mut self, station: StationId, image: D::Image, is_lost: bool) {

@@ -33,12 +33,17 @@ pub enum Action {
     Start(StationId),
     /// Stops a station, which keeps its memory.
     Pause(StationId),
-    /// Copies a station's store and keys.
+    /// Copies a station's store, keys and mark.
     Backup(StationId),
-    /// Kills a station and empties its store.
+    /// Kills a station and empties its store. Its mark stays.
     Wipe(StationId),
-    /// Kills a station and puts back the backup that is so many before its latest.
+    /// Kills a station and puts back the backup that is so many before its latest. Unless its log outlives that, it is
+    /// an image of the whole disk.
     Rollback(StationId, usize),
+    /// The same for its store and its log alone, so its mark shows them to be old.
+    PutBack(StationId, usize),
+    /// Kills a station and takes its mark, as a new card does.
+    LoseMark(StationId),
     /// Makes a disk slow, failing or sound.
     Disk(StationId, Disk),
     /// Makes a disk fail in the middle of a write, until [`Action::Disk`] mends it.

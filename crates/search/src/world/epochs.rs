@@ -148,7 +148,7 @@ impl<D: Drive> World<D> {
         }
         // With an ended epoch's keys a station would only be off the air.
         for (id, dossier) in (0..).zip(&mut self.dossiers) {
-            (dossier.backups.iter_mut()).for_each(|it| it.1 = self.sim[id].keys.clone());
+            (dossier.backups.iter_mut()).for_each(|it| it.keys = self.sim[id].keys.clone());
         }
         for station in going_on {
             self.witness.count("changeovers with no restart", true);

@@ -68,7 +68,7 @@ impl<D: Drive> World<D> {
     }
 
     /// Whether the other voters are a quorum of every roster that may count, and all the others are joined.
-    fn can_do_without(&self, ailing: &[StationId]) -> bool {
+    pub(super) fn can_do_without(&self, ailing: &[StationId]) -> bool {
         let (fleet, mesh) = (self.sim.fleet(), &self.first_mesh);
         let rovers = without(&self.rovers, ailing);
         if let Some(layout) = fleet.fence() {

@@ -4,7 +4,7 @@ use std::mem::swap;
 use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEvent, RecordedFault};
-use quiet_mesh_core::{Fleet, Keys, Run, StationId, Time};
+use quiet_mesh_core::{Fleet, Run, StationId, Time};
 use quiet_mesh_sim::{Disk, Host, Power};
 use rand::Rng;
 
@@ -29,7 +29,7 @@ pub(super) struct Away<D: Drive> {
     pub machine: Machine,
     pub host: Host<D>,
     fleet: Arc<Fleet>,
-    backups: Vec<(D::Image, Keys)>,
+    backups: Vec<super::Backup<D::Image>>,
 }
 
 impl<D: Drive> World<D> {

@@ -8,6 +8,7 @@ mod duties;
 mod epochs;
 mod errands;
 mod ether;
+mod holders;
 mod lasting;
 mod machines;
 mod senders;
@@ -38,10 +39,17 @@ use crate::meshes::by_rank;
 
 const RUNS_FOR_A_RECEIPT: usize = 32;
 
+#[derive(Clone)]
+struct Backup<Image> {
+    store: Image,
+    keys: Keys,
+    mark: Option<Vec<u8>>,
+}
+
 /// What the world knows of one station.
 #[derive(Default)]
 struct Dossier<Image> {
-    backups: Vec<(Image, Keys)>,
+    backups: Vec<Backup<Image>>,
     machine: Machine,
     /// The faults that its next start heals.
     ailments: Vec<RecordedFault>,
@@ -54,6 +62,8 @@ struct Dossier<Image> {
     /// The run of its latest wipe or rollback, and of its latest rollback.
     lost_disk_in: Option<i64>,
     put_back_in: Option<i64>,
+    /// That of its latest rollback which took its mark back too.
+    imaged_in: Option<i64>,
     /// The latest committed run that had it as a member.
     counted_in: Option<Run>,
 }
@@ -95,6 +105,7 @@ pub struct World<D: Drive = MemoryStore> {
     logs_kept: f64,
     /// Whether a report of a clone may be true.
     has_copies: bool,
+    keeps_every_commit: bool,
 }
 
 impl<D: Drive> World<D> {
@@ -109,6 +120,7 @@ impl<D: Drive> World<D> {
             longest_link: setup.site.as_ref().map_or(1.0, |it| it.longest_link),
             logs_kept: 0.0,
             has_copies: false,
+            keeps_every_commit: false,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: fleet.fence().map(|it| by_rank(it)).unwrap_or_default(),

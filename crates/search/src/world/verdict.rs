@@ -55,7 +55,9 @@ impl<D: Drive> World<D> {
         let adopted = followed.filter(|run| !self.committed.contains(run)).count() as u64;
         let seasons = self.changes(Fleet::season);
         let marks = self.judge_marks(&seasons);
+        let undone = self.undone_run();
         let mut witness = self.witness;
+        witness.faults.extend(undone);
         let (mut season, mut results) = (0, BTreeMap::new());
         for (run, Decision { mut result, .. }) in self.decisions {
             // A season's first run starts from no state.

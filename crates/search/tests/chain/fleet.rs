@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::Run;
-use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Header, may_enter};
+use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Header, Mark, may_enter};
 
 use crate::story::{Broken::*, Set, Story, members, set_of, subsets};
 
@@ -28,16 +28,24 @@ pub struct Snapshot {
     is_committed: bool,
 }
 
+/// What a machine knows of its last vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Memory {
+    /// Its mark is that of its snapshot.
+    Whole,
+    /// With whether it lost the rest in this tick.
+    OnlyMark(Mark, bool),
+    Nothing,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Machine {
     /// The epochs in its folder, by their places in the story.
     pub held: Set,
     pub snapshot: Option<Snapshot>,
     pub backup: Option<Snapshot>,
-    pub disk: Disk,
+    pub memory: Memory,
     pub endorsed: Option<Run>,
-    /// The same, whatever becomes of its store. It stands for the mark beside the identity.
-    pub reached: Option<Run>,
     pub is_on: bool,
 }
 
@@ -67,9 +75,8 @@ impl Fleet {
             held: story.rosters[0] >> it & 1,
             snapshot: None,
             backup: None,
-            disk: Disk::Sound,
+            memory: Memory::Whole,
             endorsed: None,
-            reached: None,
             is_on: crates >> it & 1 == 0,
         };
         Fleet {
@@ -185,7 +192,6 @@ impl Fleet {
         let read = |mut snapshot: Header| {
             match story.bounds.broken {
                 Some(ErasAreEqual) => snapshot.epoch = snapshot.epoch.max(epoch.floor.epoch),
-                Some(AnyEpochsLastRunIsNewest) => snapshot.epoch = epoch.number,
                 Some(SeasonsFall) => snapshot.season = 0,
                 Some(SecondChangeAtOnce) if !show_commits => snapshot.joining = None,
                 _ => {}
@@ -194,17 +200,23 @@ impl Fleet {
         };
         let entrant = |machine: usize| {
             let Machine {
-                snapshot,
-                mut disk,
-                reached,
-                ..
+                snapshot, memory, ..
             } = self.machines[machine];
-            let vouches = reached < Some(epoch.start.run)
-                || story.breaks(LateRoversVouch)
-                || story.breaks(AnyEpochsLastRunIsNewest);
-            if disk != Disk::Sound && self.now == epoch.start.ns && !vouches {
-                disk = Disk::Copied;
-            }
+            let disk = match memory {
+                Memory::Whole => Disk::Sound,
+                Memory::OnlyMark(mark, is_new) => {
+                    let run = epoch.start.next_run(self.now);
+                    let up_from = if is_new { run } else { 0 };
+                    match mark.may_have_entered(epoch, run, up_from)
+                        && !story.breaks(EntriesAreForgotten)
+                    {
+                        true => Disk::Unmarked,
+                        false => mark.without_snapshot(epoch),
+                    }
+                }
+                Memory::Nothing if story.breaks(UnmarkedRoversCount) => Disk::Sound,
+                Memory::Nothing => Disk::Unmarked,
+            };
             Entrant {
                 id: story.id(machine),
                 snapshot: snapshot.map(|it| epoch.version(&read(it.header))),
@@ -324,10 +336,6 @@ impl Fleet {
         }
         for machine in members(endorsers | savers) {
             self.machines[machine].endorsed = Some(header.run);
-            let reached = &mut self.machines[machine].reached;
-            *reached = (story.bounds.lost_stores > 0)
-                .then_some(header.run)
-                .max(*reached);
         }
         for machine in members(savers) {
             self.machines[machine].snapshot = Some(Snapshot {
@@ -335,7 +343,7 @@ impl Fleet {
                 is_sound,
                 is_committed,
             });
-            self.machines[machine].disk = Disk::Sound;
+            self.machines[machine].memory = Memory::Whole;
         }
         is_committed
     }
@@ -367,7 +375,9 @@ impl Fleet {
             self.machines[machine]
                 .endorsed
                 .take_if(|it| *it < lowest_run && !may_fall);
-            (self.machines[machine].reached).take_if(|it| *it < lowest_run && !may_fall);
+            if let Memory::OnlyMark(_, is_new) = &mut self.machines[machine].memory {
+                *is_new = false;
+            }
         }
     }
 

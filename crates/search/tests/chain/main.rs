@@ -20,6 +20,7 @@ const ROUGH: Bounds = Bounds {
     leads: &[0],
     hears_early: false,
     lost_stores: 0,
+    loses_marks: false,
     images: 0,
     calm: None,
     broken: None,
@@ -68,12 +69,13 @@ cases! {
         BeaconKeepsTheEpochsCalendar => NoConvergence,
         BeaconNonceIsTheRun => NonceUsedTwice
     ]
-    the_period_grows_and_stores_are_lost: ROUGH ["abcd", "abcd+"] { lost_stores: 2 } [
+    the_period_grows_and_stores_are_lost: ROUGH ["abcd", "abcd+"] { lost_stores: 2, loses_marks: true } [
         BehindRoversCount => TwoResults | RunUndone,
-        AnyEpochsLastRunIsNewest => TwoResults | RunUndone
+        UnmarkedRoversCount => TwoResults | RunUndone,
+        MarksGoBackWithStores => TwoResults | RunUndone
     ]
     stores_are_lost_at_a_change_on_a_false_word: ROUGH ["abcd", "abcd", "abcd?"] { lost_stores: 2 } [
-        LateRoversVouch => TwoResults | RunUndone
+        EntriesAreForgotten => TwoResults | RunUndone
     ]
     a_season_is_cancelled: ROUGH ["abcd", "abcd*", "abcd"] { leads: &[0, 1], hears_early: true } [
         SeasonsFall => SeasonFell
@@ -103,7 +105,7 @@ cases! {
     ]
     deep_a_doubling_is_undone_in_two_steps: ROUGH ["ab", "abcd", "abc"] { ticks: 5 }
     deep_three_periods: ROUGH ["abcd", "abcd+", "abcd"] { ticks: 6, leads: &[0, 1] }
-    deep_a_period_grows_and_every_store_is_lost: ROUGH ["abcd", "abcD+"] { lost_stores: 4 }
+    deep_a_period_grows_and_every_store_is_lost: ROUGH ["abcd", "abcD+"] { lost_stores: 4, loses_marks: true }
     deep_lost_stores_and_an_image: ROUGH ["abcd", "abcD+"] { lost_stores: 2, images: 1 }
     deep_five_rovers_and_early_news: ROUGH ["abcde", "abcdE", "abcDE"] { leads: &[0, 1], hears_early: true }
     deep_two_eras: ROUGH ["abcd", "ab!", "cd!", "abcd"] {}

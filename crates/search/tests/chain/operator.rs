@@ -30,6 +30,7 @@ impl Story {
                 epoch: 0,
                 is_fixed: false,
                 quorum,
+                crates_age: 0,
             },
             rovers: (0..IDS as u16).map(membership).collect(),
         }

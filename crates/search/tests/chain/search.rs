@@ -1,9 +1,9 @@
 //! Every history within a story's bounds.
 
-use quiet_mesh_core::chain::Disk;
+use quiet_mesh_core::chain::Mark;
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
-use crate::fleet::{Breach, Fleet, Proposal, in_force};
+use crate::fleet::{Breach, Fleet, Memory, Proposal, in_force};
 use crate::story::{Bounds, Broken::*, Set, Story, members, subsets};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -22,6 +22,7 @@ pub enum Move {
     LoseStore {
         machine: usize,
         has_backup: bool,
+        keeps_mark: bool,
     },
     PutBackImage(usize),
     Play {
@@ -94,10 +95,16 @@ impl Story {
         }
         moves.extend((!fleet.machines[machine].is_on).then_some(Move::SwitchOn(machine)));
         if point.lost_stores < bounds.lost_stores {
-            moves.extend([false, true].map(|has_backup| Move::LoseStore {
-                machine,
-                has_backup,
-            }));
+            for keeps_mark in [true]
+                .into_iter()
+                .chain(bounds.loses_marks.then_some(false))
+            {
+                moves.extend([false, true].map(|has_backup| Move::LoseStore {
+                    machine,
+                    has_backup,
+                    keeps_mark,
+                }));
+            }
         }
         moves.extend((point.images < bounds.images).then_some(Move::PutBackImage(machine)));
     }
@@ -196,17 +203,28 @@ impl Model for Story {
             Move::LoseStore {
                 machine,
                 has_backup,
+                keeps_mark,
             } => {
                 let it = &mut fleet.machines[machine];
-                (it.snapshot, it.disk, it.endorsed) =
-                    (it.backup.filter(|_| has_backup), Disk::Behind(0), None);
+                let backup = it.backup.filter(|_| has_backup);
+                let marked = [it.snapshot, backup][usize::from(self.breaks(MarksGoBackWithStores))];
+                it.memory = match it.memory {
+                    _ if !keeps_mark => Memory::Nothing,
+                    Memory::Whole => Memory::OnlyMark(
+                        marked.map_or_else(Mark::default, |it| Mark::of(&it.header)),
+                        true,
+                    ),
+                    Memory::OnlyMark(mark, _) => Memory::OnlyMark(mark, true),
+                    Memory::Nothing => Memory::Nothing,
+                };
+                (it.snapshot, it.endorsed) = (backup, None);
                 point.lost_stores += 1;
             }
             Move::PutBackImage(machine) => {
                 let first = self.rosters.iter().position(|it| it >> machine & 1 == 1)?;
                 let it = fleet.machines.get_mut(machine).filter(|it| it.held != 0)?;
-                (it.snapshot, it.disk, it.endorsed, it.held) =
-                    (it.backup, Disk::Sound, None, 1 << first);
+                (it.snapshot, it.memory, it.endorsed, it.held) =
+                    (it.backup, Memory::Whole, None, 1 << first);
                 point.images += 1;
             }
             Move::Play {

@@ -31,6 +31,8 @@ pub struct Bounds {
     pub hears_early: bool,
     /// Stores that are lost or put back, and known to be.
     pub lost_stores: u8,
+    /// Whether their marks may go with them.
+    pub loses_marks: bool,
     /// Whole machines that are put back, unnoticed.
     pub images: u8,
     /// If set, nothing fails, and every machine that is on is given each epoch. The machines that it names
@@ -52,8 +54,9 @@ pub enum Broken {
     ReturningHardwareHasAllVotes,
     NoSnapshotMeansOwnVoters,
     BehindRoversCount,
-    AnyEpochsLastRunIsNewest,
-    LateRoversVouch,
+    UnmarkedRoversCount,
+    MarksGoBackWithStores,
+    EntriesAreForgotten,
     EndorsementsAreForgotten,
     ErasAreEqual,
     SeasonsFall,

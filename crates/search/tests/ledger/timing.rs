@@ -200,12 +200,7 @@ fn they_follow_that_run_if_its_snapshot_lies_beside_a_log() {
     }
 }
 
-/// They may have voted in that run, together with the rover that is away.
 #[test]
-#[should_panic(expected = "they wait")]
-fn known_issue_so_do_rovers_that_restart_in_the_run_that_fails() {
-    assert!(
-        goes_on_after_lost_stores(Fleet::new(), true, 1),
-        "they wait"
-    );
+fn rovers_that_restart_in_the_run_that_fails_go_on_by_their_marks() {
+    assert!(goes_on_after_lost_stores(Fleet::new(), true, 1));
 }

@@ -2,7 +2,7 @@
 //! its ancestry. A control misleads the rules, as a station that broke one would.
 
 use quiet_mesh_core::Role;
-use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Gap, Header};
+use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Gap, Header, Mark};
 
 use crate::story::Breach::{self, *};
 use crate::story::Broken::{self, *};
@@ -12,7 +12,7 @@ use crate::story::{Bounds, Fault, Set, each};
 type Ids = u64;
 
 /// A proposal, and the snapshot that it leaves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Snapshot {
     id: Ids,
     pub run: u8,
@@ -31,14 +31,13 @@ pub struct Snapshot {
     pub is_recovered: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Relay {
     pub snapshot: Option<Snapshot>,
-    /// The one before, which an old disk has.
+    pub mark: Option<Mark>,
+    /// The one before, which it has if it dies with a write under way.
     earlier: Option<Snapshot>,
     knows_commit: bool,
-    /// It has lost what it may have voted for, up to this run.
-    behind_until: Option<u8>,
     is_unsaved: bool,
     pub has_entered: bool,
     pub is_on: bool,
@@ -60,8 +59,10 @@ pub struct Fleet {
     pub rovers: Vec<Rover>,
     /// No station knows these.
     pub committed: Ids,
-    /// Those that any rover has heard of, if all of a roster's rovers may come.
-    told: Ids,
+    /// Those that a later run may pass over.
+    idle: Ids,
+    /// Every proposal that a backup may have.
+    pub backups: Vec<Snapshot>,
     pub breach: Option<Breach>,
 }
 
@@ -75,9 +76,11 @@ pub struct Gathered {
 }
 
 /// Who gets a proposal: the relays that save it in time, those of them that hear of a commit, and rovers.
+/// The others of `unmarked` die between its two syncs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Delivered {
     pub savers: Set,
+    pub unmarked: Set,
     pub knowers: Set,
     pub rovers: Set,
 }
@@ -91,6 +94,10 @@ fn ids_before(run: u8) -> Ids {
     (1 << (4 * run)) - 1
 }
 
+fn mark_of(snapshot: Option<Snapshot>) -> Mark {
+    snapshot.map_or_else(Mark::default, |it| Mark::of(&it.header))
+}
+
 impl Bounds {
     pub fn breaks(&self, rule: Broken) -> bool {
         self.broken == Some(rule)
@@ -98,8 +105,10 @@ impl Bounds {
 
     /// The first, that of the ordinary change, or the forced one. Relays have the ids from 0, and rovers from 8.
     pub fn epoch(&self, number: u32) -> Epoch {
-        let is_rover =
-            |id: u8| id >= 8 && self.rovers >> (id - 8) & 1 == 1 || id == 15 && self.has_absentee;
+        let is_rover = |id: u8| {
+            id >= 8 && self.rovers >> (id - 8) & 1 == 1
+                || id == 15 && (self.has_absentee || self.breaks(NoWholeRoster))
+        };
         let roles = Vec::from_iter((0..16).map(|id| {
             if is_rover(id) {
                 Role::Rover
@@ -158,6 +167,7 @@ impl Fleet {
                 voters: bounds.epoch(0).floor,
                 joining: None,
                 command: None,
+                idle_from: None,
             },
             members: bounds.rovers,
             last_step: 1,
@@ -169,7 +179,7 @@ impl Fleet {
             snapshot,
             earlier: snapshot,
             knows_commit: false,
-            behind_until: (bounds.is_converted && bounds.breaks(ConvertedAreBehind)).then_some(1),
+            mark: (!bounds.breaks(ConvertedAreBehind)).then(|| mark_of(snapshot)),
             is_unsaved: false,
             has_entered: false,
             is_on: true,
@@ -185,7 +195,8 @@ impl Fleet {
             relays: each(bounds.relays).map(|_| relay).collect(),
             rovers: each(bounds.rovers).map(rover).collect(),
             committed: 1,
-            told: 1,
+            idle: 0,
+            backups: Vec::from_iter(snapshot.filter(|_| bounds.has_backups())),
             breach: None,
         }
     }
@@ -262,11 +273,24 @@ impl Fleet {
             it
         };
         let version = |it: Option<Snapshot>| it.map(|it| epoch.version(&misread(it.header)));
-        let is_trusted = bounds.breaks(BehindCounts)
-            || bounds.breaks(AllHereAlwaysCounts) && gathered.relays == bounds.relays;
+        let disk = |id: usize| {
+            let it = &self.relays[id];
+            (it.mark).map_or(Disk::Unmarked, |mark| {
+                mark.disk(epoch, version(it.snapshot))
+            })
+        };
+        let in_doubt = each(gathered.relays).filter(|&it| disk(it) != Disk::Sound);
+        let has_witness = (in_doubt.count() as u32) < bounds.quorum();
+        let is_trusted = |disk| match bounds.broken {
+            Some(BehindCounts) => disk != Disk::Unmarked,
+            Some(UnmarkedCounts) => disk == Disk::Unmarked,
+            Some(AllHereAlwaysCounts) => gathered.relays == bounds.relays,
+            Some(AnyRelayIsAWitness) => gathered.relays == bounds.relays && has_witness,
+            Some(RoversAloneAreTheRoster) => gathered.rovers == bounds.rovers && !has_witness,
+            _ => false,
+        };
         let relay = |id: usize| {
             let it = &self.relays[id];
-            let idle = |until: u8| self.run.saturating_sub(until + 1).into();
             Entrant {
                 id: id as u16,
                 snapshot: version(if bounds.breaks(BuildsOnOlderSnapshot) {
@@ -275,8 +299,9 @@ impl Fleet {
                     it.snapshot
                 }),
                 has_committed: it.knows_commit || bounds.breaks(VoteMovesUncommitted),
-                disk: (it.behind_until.filter(|_| !is_trusted))
-                    .map_or(Disk::Sound, |it| Disk::Behind(idle(it))),
+                disk: Some(disk(id))
+                    .filter(|&it| !is_trusted(it))
+                    .unwrap_or(Disk::Sound),
             }
         };
         // A rover of the forced epoch opens no frame of another.
@@ -381,14 +406,27 @@ impl Fleet {
         let savers = to.savers & self.those(takes);
         let epoch = bounds.epoch(proposal.header.epoch);
         let commits = (proposal.header).is_quorum(&epoch, each(savers).map(|it| it as u16));
-        let may_go_back = bounds.breaks(VotesUnsaved)
-            || bounds.may(Fault::OldStore)
-            || bounds.may(Fault::OldDisk);
-        for nth in each(savers) {
-            let it = &mut self.relays[nth];
-            it.earlier = it.snapshot.replace(proposal).filter(|_| may_go_back);
-            it.knows_commit = commits && to.knowers >> nth & 1 == 1;
-            (it.behind_until, it.is_unsaved) = (None, bounds.breaks(VotesUnsaved));
+        let may_go_back = bounds.breaks(VotesUnsaved) || bounds.breaks(OneFile);
+        for nth in each(savers | to.unmarked & self.those(takes)) {
+            let (it, has_voted) = (&mut self.relays[nth], savers >> nth & 1 == 1);
+            let is_own = proposal.header.idle_from.is_none() || !bounds.breaks(MarksLackAncestors);
+            let mut mark = Mark::of(&proposal.header);
+            mark.idle_from = it.mark.filter(|_| !is_own).unwrap_or(mark).idle_from;
+            if has_voted && !bounds.breaks(VotesUnmarked)
+                || !has_voted && bounds.breaks(MarksUnsaved)
+            {
+                it.mark = Some(mark);
+            }
+            if has_voted || !bounds.breaks(MarksUnsaved) {
+                it.earlier = it.snapshot.replace(proposal).filter(|_| may_go_back);
+                it.knows_commit = commits && to.knowers >> nth & 1 == 1;
+                it.is_unsaved = bounds.breaks(VotesUnsaved);
+            }
+        }
+        self.backups
+            .extend((savers != 0 && bounds.has_backups()).then_some(proposal));
+        if proposal.header.idle_from.is_some() && bounds.loses_snapshots() {
+            self.idle |= proposal.id;
         }
         let has_failed = bounds
             .failing_run
@@ -421,49 +459,87 @@ impl Fleet {
                 (told_counted ^ proposal.members) & to.rovers != 0,
             );
             self.commit(bounds, &proposal);
-            self.told |= proposal.ancestry * Ids::from(!bounds.has_absentee && to.rovers != 0);
         }
     }
 
     fn commit(&mut self, bounds: &Bounds, proposal: &Snapshot) {
         let earlier = self.committed & ids_before(proposal.run);
-        let lost = earlier & !proposal.ancestry & !proposal.undoes;
+        let lost = earlier & !proposal.ancestry & !proposal.undoes & !self.idle;
         self.note(bounds, TwoResults, self.committed != earlier);
         self.note(
             bounds,
             ForcedRunUndone,
             proposal.is_forced && lost & FORCED != 0,
         );
-        self.note(
-            bounds,
-            ToldRunUndone,
-            lost & self.told != 0 && !bounds.has_absentee,
-        );
         self.note(bounds, RunUndone, lost != 0);
         self.committed |= proposal.id;
     }
 
-    /// Each fault ends in a new start.
-    pub fn strike(&mut self, bounds: &Bounds, fault: Fault, nth: usize, is_in_run: bool) {
-        let (run, it) = (self.run, &mut self.relays[nth]);
-        if it.is_unsaved
-            || fault == Fault::OldDisk
-            || fault == Fault::OldStore && bounds.breaks(OneFile)
-        {
+    /// Each fault ends in a new start. One that puts files back takes them from this `backup`.
+    pub fn strike(
+        &mut self,
+        bounds: &Bounds,
+        (fault, backup): (Fault, usize),
+        nth: usize,
+        is_in_run: bool,
+    ) {
+        if fault == Fault::RoversDisk {
+            (self.rovers[nth].snapshot, self.rovers[nth].state) = (None, 0);
+            return;
+        }
+        let (it, backup) = (&mut self.relays[nth], self.backups.get(backup).copied());
+        if it.is_unsaved || fault == Fault::OldStore && bounds.breaks(OneFile) {
             (it.snapshot, it.knows_commit, it.is_unsaved) = (it.earlier, false, false);
+            it.mark = Some(mark_of(it.snapshot));
         }
-        if fault == Fault::LostDisk {
-            (it.snapshot, it.earlier, it.knows_commit) = (None, None, false);
-        }
-        it.behind_until = (fault == Fault::LostDisk)
-            .then_some(run)
-            .or(it.behind_until);
+        (it.snapshot, it.mark) = match fault {
+            Fault::LostDisk => (None, it.mark),
+            Fault::OldFiles => (backup, it.mark),
+            Fault::Restored => (backup, None),
+            Fault::OldDisk => (backup, Some(mark_of(backup))),
+            Fault::Restart | Fault::OldStore | Fault::RoversDisk => (it.snapshot, it.mark),
+        };
+        it.knows_commit &= matches!(fault, Fault::Restart | Fault::OldStore);
         it.has_entered = is_in_run && !bounds.breaks(EntersInRunOfStart);
     }
 
-    /// No vote that it has lost was in that epoch.
+    /// Whether the promises' assumption holds, that some station has every commit that matters. An absentee may be that.
+    pub fn has_a_holder(&self, bounds: &Bounds) -> bool {
+        let held = (self.relays.iter().map(|it| it.snapshot))
+            .chain(self.rovers.iter().map(|it| it.snapshot));
+        let needed = self.committed & !self.idle;
+        bounds.has_absentee || held.flatten().any(|it| needed & !it.ancestry == 0)
+    }
+
+    /// Whether the promises owe a run to the relays that are on and these `rovers`, whatever disks were lost.
+    pub fn is_owed_a_run(&self, bounds: &Bounds, rovers: Set) -> bool {
+        let on = self.those(|it| it.is_on);
+        let held = (each(on).map(|it| self.relays[it].snapshot))
+            .chain(each(rovers).map(|it| self.rovers[it].snapshot));
+        let runs = held
+            .flatten()
+            .map(|it| u64::from(it.run) + 1)
+            .max()
+            .unwrap_or(0);
+        let has_lost_run = |it: &Relay| it.mark.is_none_or(|it| it.idle_from > runs);
+        let lost = on & self.those(has_lost_run);
+        let has_quorum = |voters: Set| {
+            (on & voters & !lost).count_ones() as usize
+                >= quiet_mesh_core::quorum_of(voters.count_ones() as usize)
+        };
+        !bounds.loses_snapshots()
+            || bounds
+                .next_voters
+                .into_iter()
+                .chain([bounds.voters])
+                .all(has_quorum)
+            || !bounds.has_absentee && (on, rovers) == (bounds.relays, bounds.rovers)
+    }
+
+    /// A relay that is up before the forced epoch's first run has cast no vote in it.
     pub fn hear_of_force(&mut self, nth: usize) {
-        (self.relays[nth].is_forced, self.relays[nth].behind_until) = (true, None);
+        let it = &mut self.relays[nth];
+        (it.is_forced, it.mark) = (true, it.mark.or(Some(Mark::default())));
     }
 
     pub fn restart_rover(&mut self, bounds: &Bounds, nth: usize) {
@@ -474,6 +550,18 @@ impl Fleet {
 impl Bounds {
     pub fn quorum(&self) -> u32 {
         quiet_mesh_core::quorum_of(self.voters.count_ones() as usize) as u32
+    }
+
+    pub fn has_backups(&self) -> bool {
+        [Fault::OldFiles, Fault::Restored, Fault::OldDisk]
+            .into_iter()
+            .any(|it| self.may(it))
+    }
+
+    pub fn loses_snapshots(&self) -> bool {
+        [Fault::LostDisk, Fault::OldFiles, Fault::Restored]
+            .into_iter()
+            .any(|it| self.may(it))
     }
 
     pub fn may(&self, fault: Fault) -> bool {

@@ -24,6 +24,7 @@ const FOUR: Bounds = Bounds {
     come_back: false,
     failing_run: None,
     faults: &[],
+    dies_between_syncs: false,
     excused: &[],
     broken: None,
 };
@@ -49,6 +50,19 @@ macro_rules! cases {
     )*};
 }
 
+#[test]
+#[ignore = "deep"]
+fn deep_any_disks_are_lost_beside_an_old_one() {
+    let bounds = Bounds {
+        rovers: 0b1,
+        faults: &[(OldDisk, 1), (LostDisk, 4)],
+        excused: &[CommitShowsRovers],
+        ..FOUR
+    };
+    let goal: Goal = |_, it| it.is_recovered;
+    assert!(Case { bounds, goal }.search().expect("it is sound").0);
+}
+
 #[track_caller]
 fn breaks(bounds: Bounds, expected: Breach) {
     let goal = COMMITS;
@@ -71,8 +85,31 @@ cases! {
         SnapshotIsNotCarried => Stall
     ];
 
-    one_disk_is_old_and_another_is_lost { faults: &[(OldDisk, 1), (LostDisk, 1), (Restart, 1)] }
-        reaches COMMITS, [BehindCounts => RunUndone];
+    one_disk_is_old_and_another_is_lost {
+        rovers: 0b1, faults: &[(OldDisk, 1), (LostDisk, 1), (Restart, 1)], excused: &[CommitShowsRovers]
+    } reaches COMMITS, [BehindCounts => RunUndone]
+        { broken: Some(MarksLackAncestors), faults: &[(OldDisk, 1), (LostDisk, 1)] } => RunUndone;
+
+    /// One rover is off for good, and may be the only holder of the last commit.
+    any_disks_are_lost_beside_an_old_one {
+        rovers: 0b1, faults: &[(OldDisk, 1), (LostDisk, 4)], runs: 2, excused: &[CommitShowsRovers]
+    } reaches |_, it| it.is_recovered, [
+        AnyRelayIsAWitness => RunUndone,
+        AllHereAlwaysCounts => RunUndone,
+        VotesUnmarked => RunUndone
+    ] { excused: &[] } => CommitShowsRovers;
+
+    any_files_are_put_back_with_marks_or_none {
+        rovers: 0b1, faults: &[(OldFiles, 3), (Restored, 3)], runs: 2, excused: &[CommitShowsRovers]
+    } reaches |_, it| it.is_recovered, [BehindCounts => RunUndone, UnmarkedCounts => RunUndone];
+
+    relays_die_between_their_syncs {
+        rovers: 0b1, faults: &[(LostDisk, 2)], dies_between_syncs: true, runs: 2, excused: &[CommitShowsRovers]
+    } reaches COMMITS, [];
+
+    /// With no file lost, no run needs a rover.
+    a_mark_never_names_what_is_not_saved { rovers: 0b1, faults: &[(Restart, 1)], dies_between_syncs: true, runs: 1 }
+        reaches COMMITS, [] { broken: Some(MarksUnsaved), excused: &[CommitShowsRovers] } => Stall;
 
     two_stores_are_old { faults: &[(OldStore, 2)] } reaches COMMITS, [OneFile => RunUndone];
 
@@ -102,18 +139,11 @@ cases! {
 
     a_rover_comes_and_goes_among_four_relays { rovers: 0b1 } reaches |_, it| it.run == 3 && it.members != 0, [];
 
-    /// Only a rover that heard the very last run can end the stall, and the commit then shows that one is there.
-    every_disk_is_lost {
-        relays: 0b111, voters: 0b111, rovers: 0b1, faults: &[(LostDisk, 3)], excused: &[Stall, CommitShowsRovers]
-    } reaches |_, it| it.is_recovered, [AllHereAlwaysCounts => RunUndone]
-        { excused: &[Stall] } => CommitShowsRovers
-        { excused: &[CommitShowsRovers] } => Stall;
-
-    /// With every rover there the fleet never stalls, and gives up only runs that nobody was told of.
-    every_disk_is_lost_and_every_rover_comes {
-        relays: 0b111, voters: 0b111, rovers: 0b1, has_absentee: false, faults: &[(LostDisk, 3)],
-        excused: &[RunUndone, CommitShowsRovers]
-    } reaches |_, it| it.is_recovered, [AllHereAlwaysCounts => ToldRunUndone];
+    /// With the whole roster there the fleet never stalls, whatever is lost, as long as someone has the last commit.
+    every_station_comes {
+        rovers: 0b1, has_absentee: false, faults: &[(Restored, 4), (LostDisk, 2), (RoversDisk, 1)], runs: 2,
+        excused: &[CommitShowsRovers]
+    } reaches |_, it| it.is_recovered, [RoversAloneAreTheRoster => RunUndone, NoWholeRoster => Stall];
 
     /// The first commit shows that most rovers are on. One relay may be down by then.
     a_fleet_whose_rovers_voted_is_converted {

@@ -35,7 +35,8 @@ pub enum Action {
     Deliver(Delivered),
     /// No list has gathered a quorum.
     EndRun,
-    Strike(Fault, usize),
+    /// With the backup that it puts back, and whom it strikes.
+    Strike(Fault, usize, usize),
     RestartRover(usize),
     SwitchOff(Set),
     SwitchOn,
@@ -106,8 +107,10 @@ impl Case {
             !world.is_forced && (relays & bounds.voters).count_ones() < bounds.quorum();
         let shifts = match bounds.is_converted && world.fleet.committed == 1 {
             true => vec![bounds.rovers],
-            false if !bounds.has_absentee && bounds.may(Fault::LostDisk) => vec![bounds.rovers],
-            false => each(bounds.rovers).map(|it| 1 << it).chain([0]).collect(),
+            false => each(bounds.rovers)
+                .map(|it| 1 << it)
+                .chain([0, bounds.rovers])
+                .collect(),
         };
         let counts = |rovers: Set| {
             let mut fleet = world.fleet.clone();
@@ -124,6 +127,7 @@ impl Case {
                 fleet.draft(bounds, gathered, 0).is_some_and(|proposal| {
                     let to = Delivered {
                         savers: relays,
+                        unmarked: 0,
                         knowers: relays,
                         rovers,
                     };
@@ -132,16 +136,27 @@ impl Case {
                 })
             })
         };
-        !needs_force && !shifts.into_iter().all(counts)
+        let mut owed = shifts
+            .into_iter()
+            .filter(|&it| world.fleet.is_owed_a_run(bounds, it));
+        !needs_force && !owed.all(counts)
     }
 
     fn faults(&self, world: &World, actions: &mut Vec<Action>) {
         for (&(fault, most), &struck) in self.bounds.faults.iter().zip(&world.struck) {
             // In a run, only a restart between two entries differs from a fault before or after it.
             if struck < most && (world.phase == Phase::Between || fault == Fault::Restart) {
-                actions.extend(
-                    each(world.fleet.those(|it| it.is_on)).map(|it| Action::Strike(fault, it)),
-                );
+                let (victims, backups) = match fault {
+                    Fault::RoversDisk => (self.bounds.rovers, 1),
+                    Fault::OldFiles | Fault::Restored | Fault::OldDisk => (
+                        world.fleet.those(|it| it.is_on),
+                        world.fleet.backups.len().max(1),
+                    ),
+                    _ => (world.fleet.those(|it| it.is_on), 1),
+                };
+                for backup in 0..backups {
+                    actions.extend(each(victims).map(|it| Action::Strike(fault, backup, it)));
+                }
             }
         }
     }
@@ -214,13 +229,19 @@ impl Model for Case {
         for savers in subsets(fleet.those(|it| it.is_on)) {
             // Only a joint step rests on who knows of its commit.
             for knowers in subsets(savers * Set::from(proposal.header.joining.is_some())) {
-                actions.extend(subsets(bounds.rovers).map(|rovers| {
-                    Action::Deliver(Delivered {
-                        savers,
-                        knowers,
-                        rovers,
-                    })
-                }));
+                let others = fleet.those(|it| it.is_on) & !savers;
+                for unmarked in subsets(others * Set::from(bounds.dies_between_syncs)) {
+                    // A rover keeps no idle run, unless it has to settle its state.
+                    let is_heard = proposal.header.idle_from.is_none() || !bounds.loses_snapshots();
+                    actions.extend(subsets(bounds.rovers * Set::from(is_heard)).map(|rovers| {
+                        Action::Deliver(Delivered {
+                            savers,
+                            unmarked,
+                            knowers,
+                            rovers,
+                        })
+                    }));
+                }
             }
         }
     }
@@ -249,6 +270,11 @@ impl Model for Case {
                     .iter_mut()
                     .for_each(|it| it.has_entered = false);
                 fleet.deliver(bounds, proposal, entered, to);
+                // The 5% count from one commit to the next.
+                let images = bounds.faults.iter().position(|it| it.0 == Fault::OldDisk);
+                if let Some(images) = images.filter(|_| fleet.has_committed(&proposal)) {
+                    next.struck[images] = 0;
+                }
                 next.phase = if next.proposals.is_empty() {
                     Phase::Between
                 } else {
@@ -256,15 +282,24 @@ impl Model for Case {
                 };
             }
             Action::EndRun => next.phase = Phase::Between,
-            Action::Strike(fault, relay) => {
+            Action::Strike(fault, backup, nth) => {
                 next.struck[bounds.faults.iter().position(|&(it, _)| it == fault)?] += 1;
-                fleet.strike(bounds, fault, relay, world.phase != Phase::Between);
+                fleet.strike(bounds, (fault, backup), nth, world.phase != Phase::Between);
+                fleet.has_a_holder(bounds).then_some(())?;
             }
             Action::RestartRover(rover) => fleet.restart_rover(bounds, rover),
             Action::SwitchOff(relays) => each(relays).for_each(|it| fleet.relays[it].is_on = false),
             Action::SwitchOn => fleet.relays.iter_mut().for_each(|it| it.is_on = true),
             Action::Force => next.is_forced = true,
             Action::HearOfForce(relay) => fleet.hear_of_force(relay),
+        }
+        // Where relays differ in nothing but their places, one order stands for all.
+        if bounds.loses_snapshots()
+            && bounds.next_voters.is_none()
+            && bounds.doomed == 0
+            && next.phase == Phase::Between
+        {
+            next.fleet.relays.sort_unstable();
         }
         Some(next)
     }

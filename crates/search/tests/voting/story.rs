@@ -32,6 +32,8 @@ pub struct Bounds {
     pub failing_run: Option<u8>,
     /// At most so many of each.
     pub faults: &'static [(Fault, u8)],
+    /// Whether a relay may also die after it has saved a proposal, and before it has marked that.
+    pub dies_between_syncs: bool,
     /// What the case is known not to give.
     pub excused: &'static [Breach],
     pub broken: Option<Broken>,
@@ -40,21 +42,26 @@ pub struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fault {
     Restart,
-    /// Both files are gone, and the relay knows it.
+    /// Both files are gone. The mark stays.
     LostDisk,
     /// The store is put back by one save, but not the second file.
     OldStore,
-    /// Both are, so nothing shows it.
+    /// Both are put back, to any earlier save. The mark stays.
+    OldFiles,
+    /// The same with no mark, as on a new card.
+    Restored,
+    /// The whole disk is put back to any earlier save, so nothing shows it. The bound holds between two commits.
     OldDisk,
+    /// A rover loses its snapshot.
+    RoversDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Breach {
     TwoResults,
-    /// A commit does not build on an earlier one, and no forced change lists that.
+    /// A commit does not build on an earlier one, and no forced change lists that. Once a relay has lost its
+    /// snapshot, it may pass over idle runs.
     RunUndone,
-    /// The same for one that a rover was told of, where the roster has no absentee.
-    ToldRunUndone,
     /// The same for a commit of the forced voters.
     ForcedRunUndone,
     /// A rover tells another outcome than the proposal's, or than it has told before.
@@ -63,7 +70,7 @@ pub enum Breach {
     WrongState,
     /// The same relays commit with some rovers, and not with others.
     CommitShowsRovers,
-    /// Three calm runs do not count a rover.
+    /// Three calm runs do not count a rover, though a quorum has marks and somebody there holds what those name.
     Stall,
 }
 
@@ -78,6 +85,11 @@ pub enum Broken {
     VotesUnsaved,
     OneFile,
     BehindCounts,
+    UnmarkedCounts,
+    VotesUnmarked,
+    MarksLackAncestors,
+    MarksUnsaved,
+    NoWholeRoster,
     EntersTwice,
     EntersInRunOfStart,
     // 3
@@ -101,6 +113,9 @@ pub enum Broken {
     ForcesOverTheLiving,
     ForcedDoesNotOutrank,
     ListsOnlyKnownRuns,
+    // Release 0.15.0.
+    AnyRelayIsAWitness,
+    RoversAloneAreTheRoster,
     // The design as it was first written. The check found these wanting.
     AllHereAlwaysCounts,
     RoversAlwaysHandIn,

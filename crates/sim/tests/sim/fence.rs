@@ -495,5 +495,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "f750e40b6d4cbd7e");
+    assert_eq!(&frames.finalize().to_hex()[..16], "227eff02cbdabd93");
 }

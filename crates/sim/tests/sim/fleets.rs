@@ -101,6 +101,12 @@ pub fn restart_with(sim: &mut Sim, id: StationId, store: MemoryStore) {
     sim.restart(id).unwrap();
 }
 
+/// As if the station had saved nothing since it had this `store`.
+pub fn restart_from_image(sim: &mut Sim, id: StationId, store: MemoryStore) {
+    sim[id].mark = store.0.get(&quiet_mesh_core::Record::Mark).cloned();
+    restart_with(sim, id, store);
+}
+
 pub fn restart_all(sim: &mut Sim) {
     rovers(sim).for_each(|id| sim.restart(id).unwrap());
 }

@@ -231,8 +231,8 @@ fn a_run_that_was_passed_over_is_never_learned() {
     // Rover 0 alone is left with the proposal, as if the others had lost power before they saved it.
     rovers(&sim).for_each(|id| sim.crash(id));
     let run = sim.play_run(&mut ());
-    (1..20).for_each(|id| sim[id].store = stores[usize::from(id)].clone());
-    restart_all(&mut sim);
+    (1..20).for_each(|id| restart_from_image(&mut sim, id, stores[usize::from(id)].clone()));
+    sim.restart(0).unwrap();
     assert_eq!(play_without(&mut sim, 0..1)["follows"], 0);
     play(&mut sim);
     assert!(learned_by_any(&sim, run).is_empty());

@@ -107,7 +107,7 @@ fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_snapshot() {
     play(&mut sim);
     let older = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));
     play(&mut sim);
-    (1..24).for_each(|id| restart_with(&mut sim, id, older[usize::from(id)].clone()));
+    (1..24).for_each(|id| restart_from_image(&mut sim, id, older[usize::from(id)].clone()));
     deafen_first(&mut sim);
     let run = sim.play_run(&mut ());
     for id in 1..24 {

@@ -1,6 +1,6 @@
 //! The disks of a fence's voters.
 
-use quiet_mesh_core::chain::Disk::{Behind, Sound};
+use quiet_mesh_core::chain::Disk::{Behind, Sound, Unmarked};
 use quiet_mesh_core::{MemoryStore, PhaseKind, Record, Stall, StationId};
 use quiet_mesh_sim::{Disk, Power, Sim, WriteFault};
 
@@ -75,32 +75,45 @@ fn a_lone_rover_is_counted_at_once_after_a_week_in_which_every_relay_restarts() 
 #[test]
 fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
     // The control is an image of each whole disk, which nothing shows to be old.
-    for (is_emptied, keeps_notes) in [(true, true), (true, false), (false, true), (false, false)] {
+    for (is_emptied, keeps_mark) in [(true, true), (true, false), (false, true), (false, false)] {
         let (mut sim, relays) = fence();
-        let image = |&id: &StationId| (sim[id].store.clone(), sim[id].link_estimates.clone());
+        let image = |&id: &StationId| (sim[id].store.clone(), sim[id].mark.clone());
         let images = Vec::from_iter(relays.iter().map(image));
         let ((keepers, others), blank) = (relays.split_at(2), Default::default());
         shift(&mut sim, 0..1);
         add(&mut sim, 0, 5);
         assert_eq!(census(&mut sim), Some([1, 1_005]));
+        let counted = sim.time().run().unwrap();
         each(&mut sim, keepers, Sim::cut_power);
         for (&id, image) in others.iter().zip(&images[2..]) {
-            let (store, notes) = if is_emptied { &blank } else { image }.clone();
+            let (store, mark) = if is_emptied { &blank } else { image }.clone();
             sim.crash(id);
-            // Its last vote is noted beside its link estimates.
-            (!keeps_notes).then(|| sim[id].link_estimates = notes);
+            (!keeps_mark).then(|| sim[id].mark = mark);
             restart_with(&mut sim, id, store);
         }
         shift(&mut sim, 1..ROVERS);
         let last = (0..3).map(|_| census(&mut sim)).last().unwrap();
-        if !is_emptied && !keeps_notes {
+        if !is_emptied && !keeps_mark {
             assert_eq!(last, Some([11, 1_000]));
             continue;
         }
         assert_eq!((last, stall(&sim, 1)), (None, Some(Stall::TooFewDisks)));
-        assert!(matches!(sim[others[0]].node.voters_disk(), Some(Behind(_))));
-        // They must still know since when they are behind.
+        let expected = if keeps_mark {
+            Behind {
+                idle_from: counted + 1,
+            }
+        } else {
+            Unmarked
+        };
+        assert_eq!(sim[others[0]].node.voters_disk(), Some(expected));
+        // They must still know that they are behind. With no marks it takes every station.
         each(&mut sim, &relays, restart);
+        if !keeps_mark {
+            assert_eq!(census(&mut sim), None);
+            shift(&mut sim, 0..ROVERS);
+            assert_eq!(census(&mut sim), Some([12, 1_005]));
+            shift(&mut sim, 1..ROVERS);
+        }
         assert_eq!(census(&mut sim), Some([11, 1_005]));
         assert_eq!(sim[others[0]].node.voters_disk(), Some(Sound));
     }
@@ -110,14 +123,14 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
 fn a_rover_reports_a_run_that_images_of_every_relay_have_undone_overnight() {
     for is_put_back in [false, true] {
         let (mut sim, relays) = fence();
-        let image = |&id: &StationId| (id, sim[id].store.clone(), sim[id].link_estimates.clone());
+        let image = |&id: &StationId| (id, sim[id].store.clone(), sim[id].mark.clone());
         let images = Vec::from_iter(relays.iter().filter(|_| is_put_back).map(image));
         add(&mut sim, 0, 5);
         let counted = sim.play_run(&mut ());
         shift(&mut sim, 0..0);
-        for (id, store, link_estimates) in images {
+        for (id, store, mark) in images {
             sim.crash(id);
-            sim[id].link_estimates = link_estimates;
+            sim[id].mark = mark;
             restart_with(&mut sim, id, store);
         }
         (0..3).for_each(|_| _ = sim.play_run(&mut ()));
@@ -194,11 +207,12 @@ fn a_fence_that_loses_every_disk_recovers_from_a_rover_that_heard_its_last_run()
 }
 
 #[test]
-fn a_fence_that_loses_every_disk_at_night_waits_for_every_rover() {
+fn a_fence_that_loses_every_disk_at_night_waits_for_the_one_rover_that_has_its_last_run() {
     let (mut sim, relays) = fence();
     shift(&mut sim, 0..1);
     add(&mut sim, 0, 5);
     assert_eq!(census(&mut sim), Some([1, 1_005]));
+    let counted = sim.time().run().unwrap();
     shift(&mut sim, 0..0);
     sim.play_run(&mut ());
     each(&mut sim, &relays, wipe);
@@ -206,10 +220,13 @@ fn a_fence_that_loses_every_disk_at_night_waits_for_every_rover() {
     assert_eq!(stall(&sim, relays[0]), Some(Stall::TooFewDisks));
     shift(&mut sim, 1..ROVERS);
     assert_eq!([census(&mut sim), census(&mut sim)], [None; 2]);
-    shift(&mut sim, 0..ROVERS);
-    // The first tells the others which snapshot to make way for.
-    sim.play_run(&mut ());
-    assert_eq!(census(&mut sim), Some([12, 1_005]));
+    let wait = sim[1].node.last_report().unwrap().wait.clone().unwrap();
+    assert_eq!(
+        (wait.newest, wait.wanted),
+        (Some(counted - 1), Some(counted))
+    );
+    shift(&mut sim, 0..1);
+    assert_eq!(census(&mut sim), Some([1, 1_005]));
 }
 
 #[test]
@@ -291,9 +308,8 @@ fn a_relay_s_disk_shows_no_tally_sum_coordinator_or_order() {
     // All but the sealed proposal is the same whatever the rovers hold, and that has one length.
     for on in [ROVERS, 0] {
         let outline = |mut store: MemoryStore| {
-            // Its last byte before the checksum of 8 says since when no rover has entered, as the proposal's rows do.
-            let noted = store.0.get_mut(&Record::LinkEstimates).unwrap();
-            noted.truncate(noted.len() - 9 * usize::from(on == 0));
+            // The mark says since when no rover has entered, as the proposal's rows do.
+            (on == 0).then(|| store.0.remove(&Record::Mark));
             (store.0.remove(&Record::Replica).unwrap().len(), store)
         };
         let [twin, _] = stores(1, 8, "advance", on);

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use quiet_mesh_client::Voting;
+use quiet_mesh_core::chain::Disk;
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
@@ -34,6 +35,8 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         }),
         lone_relay(&state),
         lost_vote(&state),
+        (state.mark_error.as_ref())
+            .map(|it| format!("identity/mark cannot be saved, so the station casts no vote: {it}")),
         lone_epoch(&state),
         state.node.has_moved().then(|| {
             "the relay's fix or its paths show that it has moved, so no listener counts on it: put it \
@@ -43,7 +46,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         (state.runs_shut >= RUNS_SHUT).then(|| {
             "the listener keeps its cell shut, since too few relays answer it to hide a rover".to_owned()
         }),
-        awaited_rovers(&state),
+        super::recovery::alarm(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
         (state.has_lost_store && state.node.status().recovering).then(|| {
@@ -91,12 +94,16 @@ fn dropped_inputs(state: &State) -> Option<String> {
 }
 
 fn lost_vote(state: &State) -> Option<String> {
-    let why = match super::status::voting(state)? {
-        Voting::Behind => {
-            "it has lost what it saved, or runs from a copy, and will catch up with the next proposal"
+    let why = match (super::status::voting(state)?, state.node.voters_disk()?) {
+        (Voting::Behind, Disk::Unmarked) => {
+            "it has no record of its last vote, and will catch up with the next proposal. If its folder was \
+             moved here, stop it and run `quiet-mesh bind --moved`"
         }
-        Voting::CannotSave => "it cannot save in both files",
-        Voting::Votes | Voting::NoVote => return None,
+        (Voting::Behind, _) => {
+            "it has lost what it saved, and will catch up once any station brings the last run that it voted for"
+        }
+        (Voting::CannotSave, _) => "it cannot save",
+        (Voting::Votes | Voting::NoVote, _) => return None,
     };
     Some(format!("the station counts toward no quorum: {why}"))
 }
@@ -120,42 +127,6 @@ fn lone_epoch(state: &State) -> Option<String> {
             "epoch {} is late, since no run has committed it. It takes force once a quorum holds it, as after a \
              break is mended. If that cannot wait, repeat the change --via a station whose runs commit",
             late.fleet.epoch()
-        )
-    })
-}
-
-fn awaited_rovers(state: &State) -> Option<String> {
-    let report = state.node.status().last_run?;
-    let heard = report.relays_heard.or(report.rovers_heard)?;
-    let missing = (state.identity.fleet.link().voters().count()).saturating_sub(heard);
-    if report.stall == Some(Stall::TooFewDisks) && report.relays_heard.is_some() {
-        let relays = match missing {
-            0 => String::new(),
-            _ => format!(
-                "the {missing} relays that are not heard, among them {:?}, or for ",
-                report.awaited
-            ),
-        };
-        let fleet = &state.identity.fleet;
-        let absent = fleet.link().ids().filter(|id| !report.heard.contains(id));
-        // A relay cannot tell one rover from another.
-        let absent = match fleet.is_rover(state.identity.id()) {
-            true => format!(", among them {:?}", Vec::from_iter(absent.take(16))),
-            false => String::new(),
-        };
-        return Some(format!(
-            "too many relays have lost what they saved or run from copies. Runs wait for {relays}a rover that heard \
-             the last run, or for the {} rovers that are not heard{absent}. `fleet force` goes on without them, and gives \
-             up any run that they alone hold",
-            fleet.rovers().saturating_sub(report.rovers_heard?)
-        ));
-    }
-    (report.stall == Some(Stall::TooFewDisks)).then(|| {
-        format!(
-            "too many rovers have lost their stores or run from copies, so runs wait for the {missing} that are not \
-             heard, among them {:?}: bring those back, or retire them in a new epoch and give up \
-             any run that they alone hold",
-            report.awaited
         )
     })
 }

@@ -18,6 +18,7 @@ mod metrics;
 mod orders;
 mod recall;
 mod records;
+mod recovery;
 mod room;
 mod server;
 mod status;

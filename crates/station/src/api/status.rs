@@ -39,6 +39,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         quorum: fleet.quorum(),
         voters: fleet.link().voters().count(),
         voting: voting(state),
+        voters_sound: (node.last_run.as_ref()).is_some_and(|it| it.are_disks_sound),
         slots_per_run: fleet.timing().slots_per_run,
         radio: match state.link {
             LinkState::Attached => RadioState::Attached,
@@ -78,11 +79,11 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
 pub(super) fn voting(state: &State) -> Option<Voting> {
     Some(match state.node.voters_disk()? {
         _ if !state.node.has_vote() => Voting::NoVote,
-        _ if state.faults.of(DiskTask::Save).is_some() || state.lacks_second_copy => {
+        _ if state.faults.of(DiskTask::Save).is_some() || state.mark_error.is_some() => {
             Voting::CannotSave
         }
         Disk::Sound => Voting::Votes,
-        Disk::Behind(_) | Disk::Copied => Voting::Behind,
+        Disk::Behind { .. } | Disk::Unmarked => Voting::Behind,
     })
 }
 

@@ -90,7 +90,6 @@ impl Disk {
         in_force.inspect(|&epoch| note_in_force(&self.folder, epoch));
         pending.iter().for_each(|it| it.note_spread());
         committed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));
-        self.mark_in_time(shared);
     }
 
     pub(super) fn find_next_epoch(&self, shared: &Shared) -> Result<()> {
@@ -142,20 +141,7 @@ impl Disk {
             }
             state.end_epoch_if_due();
         });
-        self.mark_in_time(shared);
         Ok(())
-    }
-
-    fn mark_in_time(&self, shared: &Shared) {
-        let coming = shared.update(|state| {
-            let next = state
-                .next()
-                .filter(|it| it.fleet.is_rover(it.id()))?
-                .clone();
-            let is_sure = state.identity.ends_in_time(&next, &state.node);
-            Some((next, state.identity.fleet.epoch(), is_sure))
-        });
-        coming.inspect(|(next, from, is_sure)| next.mark_in_time(*from, *is_sure));
     }
 
     pub(super) fn change_epoch(&mut self, shared: &Shared, next: Arc<Identity>) -> Result<()> {
@@ -171,13 +157,9 @@ impl Disk {
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
         let erased = former.map_or_else(|| self.erase_ended(), |_| Ok(()));
-        let is_in_time = next.was_held_in_time();
         shared.update(|state| {
             let salt = shared.gate().draws.salt;
             state.begin_epoch((keys.clone(), salt), recent, changes, next)?;
-            if is_in_time {
-                state.node.vouch_for_changeover();
-            }
             let now = shared.gate().clock.reading();
             now.into_iter().for_each(|now| state.advance(now));
             anyhow::Ok(())

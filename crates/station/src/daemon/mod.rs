@@ -38,8 +38,8 @@ use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
 use quiet_mesh_core::change::Standing;
 use quiet_mesh_core::{
-    Boot, Catalog, ClockStep, Node, Run, StoreError, Time, erase_stack, erasing_stack,
-    first_replica, first_write,
+    Boot, Catalog, ClockStep, Node, Record, Run, StoreError, Time, erase_stack, erasing_stack,
+    first_write,
 };
 use quiet_mesh_radio::Driver;
 
@@ -48,6 +48,7 @@ use crate::binding::Binding;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::{Lock, sync};
 use crate::machine::Machine;
+use crate::mark::MarkFile;
 use crate::{DiskStore, FileVolume, Folder, Volume, first_run};
 use air::Air;
 use disk::Disk;
@@ -76,6 +77,7 @@ pub struct Daemon {
     server: Server,
     never_times_out: bool,
     unsaved_binding: Option<Binding>,
+    mark: MarkFile,
     _lock: Lock,
 }
 
@@ -117,7 +119,11 @@ impl Daemon {
         let store = store.map_err(|error| folder.unusable_store(error))?;
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
         let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
-        node.move_into((binding.home(folder)).context("cannot read the identity's folder")?);
+        let home = (binding.home(folder)).context("cannot read the identity's folder")?;
+        let mut mark = MarkFile::open(folder);
+        mark.begin(&identity, boot, &store, home);
+        node.recall_mark(mark.latest().map(|it| Record::Mark.encode(&it)).as_deref());
+        node.move_into(home);
         if binding.is_copy(folder) {
             node.doubt_open_orders();
         }
@@ -140,11 +146,6 @@ impl Daemon {
                 first_write(&identity.fleet, identity.id(), &store).and_then(|it| store.save(&it)),
             );
         }
-        // Up to 0.14.0 no fixed station voted, so one that has saved no vote has lost none.
-        let blank = (has_store && folder.mark_voter() && is_restart).then(|| first_replica(&store));
-        if blank.is_some_and(|it| it.is_ok_and(|it| !it.is_empty() && store.save(&it).is_ok())) {
-            node.vouch_for_no_vote();
-        }
         let (last_run, seen_through) = LastRun::open(folder.last_run(), identity.fleet_id());
         let keys = node.keys().clone();
         let former = Former::of(epochs::former(folder, &identity, catalog));
@@ -157,9 +158,6 @@ impl Daemon {
         );
         state.report(DiskTask::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
-        if identity.was_held_in_time() {
-            state.node.vouch_for_changeover();
-        }
         let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
         let last_note = store.last_note(0..=last).ok().flatten();
         state.run_start =
@@ -209,6 +207,7 @@ impl Daemon {
             air_poll,
             never_times_out: false,
             unsaved_binding,
+            mark,
             _lock: lock,
         })
     }
@@ -247,10 +246,11 @@ impl Daemon {
     pub fn run(mut self) -> Result<()> {
         erase_stack();
         let (shared, folder) = (&*self.shared, &self.disk.folder.clone());
-        let (disk, binding) = (Mutex::new(self.disk), Mutex::new(self.unsaved_binding));
+        let disk = Mutex::new(self.disk);
+        let files = Mutex::new((self.unsaved_binding, self.mark));
         let step = &|job| {
             match job {
-                Job::Saves => saver::step(folder, shared, &mut binding.lock().expect(PANICKED)),
+                Job::Saves => saver::step(folder, shared, &mut files.lock().expect(PANICKED)),
                 Job::Chores => disk.lock().expect(PANICKED).step(shared),
             }
             shared.note_step();

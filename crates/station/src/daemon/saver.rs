@@ -11,6 +11,7 @@ use super::{Shared, State};
 use crate::Folder;
 use crate::binding::Binding;
 use crate::fleet::epochs;
+use crate::mark::MarkFile;
 use crate::store::{Fault, Notes, RunNote};
 
 impl State {
@@ -57,7 +58,11 @@ impl State {
 }
 
 /// Makes the write that is due. It tries to save any `binding` ahead of each write, and so of each vote.
-pub(super) fn step(folder: &Folder, shared: &Shared, binding: &mut Option<Binding>) {
+pub(super) fn step(
+    folder: &Folder,
+    shared: &Shared,
+    (binding, mark_file): &mut (Option<Binding>, MarkFile),
+) {
     let save = shared.lock().saves.due.take();
     if let Some(save) = save {
         binding.take_if(|it| it.save(folder).is_ok());
@@ -79,11 +84,19 @@ pub(super) fn step(folder: &Folder, shared: &Shared, binding: &mut Option<Bindin
         }
         let epoch = shared.lock().identity.path.clone();
         let unsaved = epochs::save(&epoch).err();
+        let mut records = prepared.write().into_iter().flatten();
+        let mark = records.find(|it| it.0 == Record::Mark);
+        let mark = mark.map(|it| Record::Mark.decode(&it.1).expect("the node has encoded it"));
+        let mut marked = None;
+        let mark_and_vote = || {
+            marked = mark.map(|it| mark_file.save(it));
+            if let Some(Ok(())) = marked {
+                shared.update(|state| state.node.vote_early());
+            }
+        };
         let error = match prepared.write() {
             _ if unsaved.is_some() => unsaved.map(|it| format!("its epoch is not saved: {it}")),
-            Ok(write) => shared
-                .store
-                .save_noted(write, &notes)
+            Ok(write) => (shared.store.save_noted(write, &notes, mark_and_vote))
                 .err()
                 .map(|it| it.to_string()),
             Err(error) => {
@@ -91,13 +104,14 @@ pub(super) fn step(folder: &Folder, shared: &Shared, binding: &mut Option<Bindin
                 Some(error.to_string())
             }
         };
-        let lacks_second_copy = shared.store.log_error().is_some();
-        if lacks_second_copy {
-            prepared.miss_second_copy();
+        if let Some(Err(_)) = marked {
+            prepared.miss_mark();
         }
         let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
         shared.update(|state| {
-            state.lacks_second_copy = lacks_second_copy;
+            if let Some(marked) = marked {
+                state.mark_error = marked.err().map(|it| it.to_string());
+            }
             let salt = state.node.salt();
             state.node.saved(prepared, is_saved);
             if state.node.salt() != salt {

@@ -70,8 +70,8 @@ pub(crate) struct State {
     pub saves: Saves,
     /// Whether this start found no store, though it was not the first.
     pub has_lost_store: bool,
-    /// Whether the last write is missing beside the identity.
-    pub lacks_second_copy: bool,
+    /// Why the last mark is not in its file.
+    pub mark_error: Option<String>,
     pub faults: Faults,
     pub counts: Counts,
     chores: Chores,
@@ -200,7 +200,7 @@ impl State {
             fence: None,
             saves: Saves::default(),
             has_lost_store: false,
-            lacks_second_copy: false,
+            mark_error: None,
             faults: Faults::default(),
             counts: Counts::default(),
             chores: Chores::default(),
@@ -479,7 +479,7 @@ impl State {
             link: _,
             clock_waits: _,
             has_lost_store: _,
-            lacks_second_copy: _,
+            mark_error: _,
             faults: _,
             counts: _,
             notifications: _,

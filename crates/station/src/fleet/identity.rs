@@ -32,9 +32,6 @@ pub(super) const FENCE: &str = "fence.json";
 /// A station makes it when it enters the epoch. Formats 1 to 5 kept a note in it, which is not read.
 pub(super) const ENTERED: &str = "used-slots";
 
-/// Marks an epoch that the station held before its first run. It has the number of the epoch before.
-const IN_TIME: &str = "in-time";
-
 /// Says whose a folder is, in case it loses its epochs. A relay has no store to tell.
 pub(super) const OWNER: &str = "owner";
 
@@ -204,20 +201,6 @@ impl Identity {
         if fs::read_to_string(&file).ok().as_ref() != Some(&owner) {
             drop(replace_file(&file, owner.as_bytes()));
         }
-    }
-
-    /// Notes whether the station `is_sure` to leave epoch `from` for this one, below this one's first run.
-    /// What it was sure of earlier in that epoch stays true. A mark that is missing only makes runs wait.
-    pub fn mark_in_time(&self, from: u32, is_sure: bool) {
-        let (file, from) = (self.path.join(IN_TIME), from.to_string());
-        if fs::read_to_string(&file).ok().as_ref() != Some(&from) {
-            drop(fs::remove_file(&file));
-            drop(is_sure.then(|| create_private_file(&file, from.as_bytes())));
-        }
-    }
-
-    pub fn was_held_in_time(&self) -> bool {
-        self.path.join(IN_TIME).exists()
     }
 
     pub fn is_entered(&self) -> bool {

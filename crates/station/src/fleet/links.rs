@@ -110,6 +110,7 @@ impl Roster {
         }
         let committed = committed.filter(|it| it.epoch <= parent.epoch);
         let (mut link, mut earlier) = (self.link(), parent.ledger.voters.clone());
+        earlier.extend(parent.link().voters_without_crates());
         earlier.push(parent.link().electorate());
         self.ledger.voters = link.take_voters(parent.link().oldest_voters(), earlier, committed.as_ref()).context(
             "the new epoch might never commit. Change fewer at a time, or first give the vote to the relays that stay with `fleet voters`, and show that the last change has committed with --via FOLDER. If the others are gone for good, say `fleet force` on a fence, or go by hand with --without-old-quorum",

@@ -8,7 +8,6 @@ mod erasure;
 mod fresh_ratchet;
 mod given;
 mod identity;
-mod in_time;
 mod install;
 mod key_file;
 mod ledger;
@@ -31,7 +30,6 @@ pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unsprea
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
-pub use in_time::mark_next_epoch;
 pub(crate) use install::{Arrival, ShutOut, install_announcement};
 pub use install::{
     Installed, WITH_OLD_FOLDERS, catch_up, hand_announcement, install_epoch, replace_lost_epochs,

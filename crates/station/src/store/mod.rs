@@ -119,10 +119,16 @@ impl View {
 impl DiskStore {
     /// [`Store::put`] for a store that other threads read meanwhile. One thread writes at a time.
     pub fn save(&self, write: &Write) -> Result<(), StoreError> {
-        self.save_noted(write, &Notes::default())
+        self.save_noted(write, &Notes::default(), || ())
     }
 
-    pub(crate) fn save_noted(&self, write: &Write, notes: &Notes) -> Result<(), StoreError> {
+    /// The same with `notes`. It calls `between` once the store has synced, ahead of the second copy.
+    pub(crate) fn save_noted(
+        &self,
+        write: &Write,
+        notes: &Notes,
+        between: impl FnOnce(),
+    ) -> Result<(), StoreError> {
         let mut frame = self.frame_of(notes)?;
         (write.iter())
             .for_each(|(record, value)| frame.push(record.key(), &packed(record.key(), value)));
@@ -134,6 +140,7 @@ impl DiskStore {
             Ok(())
         };
         append().inspect_err(|fault| self.report(fault))?;
+        between();
         self.copy_to_log(&mut writer, Some(&frame));
         Ok(())
     }

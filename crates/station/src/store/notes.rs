@@ -91,7 +91,7 @@ fn a_doubted_abort_is_erased_unless_it_brought_an_order() {
         runs: Vec::new(),
         taken_back_from: Some(4),
     };
-    store.save_noted(&Vec::new(), &notes).unwrap();
+    store.save_noted(&Vec::new(), &notes, || ()).unwrap();
     let kept = [4, 5].map(|run| Outcome::load(run, &store).unwrap().is_some());
     assert_eq!(kept, [true, false]);
 }

@@ -7,8 +7,8 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
-use quiet_mesh_core::layout::{Lineage, Log, doubt_replica, list_passed_over};
-use quiet_mesh_core::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
+use quiet_mesh_core::layout::{Lineage, Log, list_passed_over};
+use quiet_mesh_core::{FORMAT_VERSION, Record, Store, StoreError, Write};
 use quiet_mesh_upgrade::{
     Files, SNAPSHOT, convert, convert_snapshot, is_older_store, to_format_13,
 };
@@ -169,15 +169,6 @@ impl DiskStore {
             }
             forget_folios(&*log.file);
         }
-        let taken = view.segment(Record::Replica.key().0);
-        let doubt = match &found {
-            Found::Frames(log) => doubt_replica(taken, &**log)?,
-            _ => doubt_replica(taken, &MemoryStore::default())?,
-        };
-        if !doubt.is_empty() {
-            view.log = Some(view.log_with(&doubt)?.into());
-            (writer.store.tip, store_file.tip) = (None, None);
-        }
         store_file.tip.take_if(|_| damage.is_some());
         writer.log = Some(store_file);
         Ok(self)
@@ -244,15 +235,8 @@ fn find_store(volume: impl Volume) -> Result<(StoreFile, Found), Fault> {
 /// A damaged log counts as far as it is sound, as an old one would, but only beside a store that has a
 /// copy. So this also tells of any damage.
 fn find_log(volume: impl Volume) -> (StoreFile, Result<Found, Fault>, Option<Fault>) {
-    let is_compared = |kind| {
-        [
-            OWNER,
-            Record::Log.key(),
-            Record::Snapshot.key(),
-            Record::Replica.key(),
-        ]
-        .contains(&(kind, 0))
-    };
+    let is_compared =
+        |kind| [OWNER, Record::Log.key(), Record::Snapshot.key()].contains(&(kind, 0));
     let mut store_file = StoreFile::new(volume);
     let found = find(&mut store_file, is_compared);
     let damaged_at = match &found {

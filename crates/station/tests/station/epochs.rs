@@ -195,7 +195,17 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
         let left = fs::read_dir(identity(&site, id, "")).unwrap();
         let mut left: Vec<_> = left.map(|it| it.unwrap().file_name()).collect();
         left.sort();
-        assert_eq!(left, ["epoch-1", "machine", "may-have-voted", "own-entry"]);
+        assert_eq!(
+            left,
+            [
+                "epoch-1",
+                "machine",
+                "made-in",
+                "mark",
+                "may-have-voted",
+                "own-entry"
+            ]
+        );
     }
 }
 

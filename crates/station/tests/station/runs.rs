@@ -210,9 +210,30 @@ fn three_commit_after(idle_runs: u64, harm: fn(&Site)) -> bool {
 }
 
 #[test]
-fn a_store_that_was_put_back_counts_toward_no_quorum_until_it_has_caught_up() {
+fn a_store_that_was_put_back_counts_by_its_mark_and_not_without() {
+    fn put_back(site: &Site) {
+        std::fs::copy(site.path("backup"), site.folder(0).store()).unwrap();
+    }
     assert!(three_commit_after(1, |_| ()));
+    assert!(three_commit_after(1, put_back));
     assert!(!three_commit_after(1, |site| {
+        put_back(site);
+        std::fs::remove_file(site.folder(0).path().join("identity/mark")).unwrap();
+    }));
+}
+
+#[test]
+fn a_damaged_mark_counts_only_where_the_store_has_a_later_one() {
+    fn damage(site: &Site, slot: u64) {
+        let path = site.folder(0).path().join("identity/mark");
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"torn", 4096 * slot + 2).unwrap();
+    }
+    // Its three votes have left the latest in the second slot.
+    assert!(three_commit_after(0, |site| damage(site, 1)));
+    assert!(!three_commit_after(0, |site| damage(site, 0)));
+    assert!(!three_commit_after(0, |site| {
+        damage(site, 1);
         std::fs::copy(site.path("backup"), site.folder(0).store()).unwrap();
     }));
 }

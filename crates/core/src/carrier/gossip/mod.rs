@@ -56,12 +56,12 @@ impl Carrier for Gossiper {
     fn end_run(&mut self) {
         self.last_report = self.round.take().map(|round| {
             let why_not = round.why_not(&self.snapshot).map(WhyNot::into_stall);
-            let (stall, awaited) = why_not.unwrap_or((Stall::TooFewVotes, Vec::new()));
+            let (stall, wait) = why_not.unwrap_or((Stall::TooFewVotes, None));
             RunReport {
                 stall: (!round.is_decided()).then_some(stall),
                 rovers_heard: Some(round.progress().entries),
                 rovers_needed: round.rovers_needed(&self.snapshot),
-                awaited,
+                wait,
                 ..RunReport::new(round.run)
             }
         });

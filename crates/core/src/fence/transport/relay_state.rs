@@ -22,6 +22,8 @@ use crate::{Fleet, Run, RunReport, Stall, StationId};
 pub(super) struct Preface {
     pub rovers_heard: usize,
     pub relays_heard: usize,
+    /// Whether every fixed station that entered has a sound disk.
+    pub are_disks_sound: bool,
     /// The key of the newest snapshot that a rover has named. No older one is then handed in.
     pub newest_named: u64,
     pub asks: Vec<Ask>,
@@ -121,12 +123,13 @@ impl RelayState {
 
     /// What it enters as a voter.
     pub fn entry(&self, disk: Disk) -> u64 {
-        voter_entry::pack(Entrant {
+        let entrant = Entrant {
             id: self.id_of(self.index),
             snapshot: self.replica.version(),
             has_committed: self.has_committed,
             disk,
-        })
+        };
+        voter_entry::pack(entrant, self.run)
     }
 
     /// Takes the snapshot of a proposal. Returns its header, unless it cannot be read.
@@ -196,7 +199,7 @@ impl RelayState {
         Vec::from_iter(
             words
                 .into_iter()
-                .map(|(id, word)| voter_entry::unpack(id, word)),
+                .map(|(id, word)| voter_entry::unpack(id, word, self.run)),
         )
     }
 
@@ -239,6 +242,7 @@ impl Drafter for RelayState {
             levels: gather.levels(),
             rovers_heard: rows.len(),
             relays_heard,
+            are_disks_sound: fixed.iter().all(|it| it.disk == Disk::Sound),
             newest_named: key_of(self.replica.newest_named(run, &rows)),
             asks: gather.asks().collect(),
             has_deliveries: self.has_deliveries,
@@ -279,7 +283,7 @@ impl Drafter for RelayState {
         };
         let handed = self.handed_replica(&fixed, &rows);
         let drafted: Result<_, WhyNot> = draft(handed.as_ref().unwrap_or(&self.replica));
-        let (stall, awaited) = match drafted {
+        let (stall, wait) = match drafted {
             Ok(proposal) => return Text::Proposal([preface, proposal].concat()),
             Err(why) => why.into_stall(),
         };
@@ -299,7 +303,7 @@ impl Drafter for RelayState {
             relays_needed,
             relays_down: Some(down),
             heard: rows.iter().map(|it| it.0).collect(),
-            awaited,
+            wait,
             ..RunReport::new(run)
         };
         let mut text = postcard::to_extend(&report, preface).expect("plain data");

@@ -177,6 +177,7 @@ impl Round {
             self.report.relays_heard = Some(preface.relays_heard);
             self.report.relays_down = down;
         }
+        self.report.are_disks_sound = preface.are_disks_sound;
         let (fence, run) = (self.fleet.fence()?.fence(), self.report.run);
         self.report.batteries =
             batteries::percents(fence, run / self.fleet.rest(), &preface.levels);

@@ -1,7 +1,7 @@
 //! A voter's entry as one word. Equal entries have equal words, and so share a bitmap on the air.
 
-use crate::StationId;
 use crate::chain::{Disk, Entrant, Version};
+use crate::{Run, StationId};
 
 /// The bits of a snapshot's key.
 const KEY: u32 = u32::BITS + 1;
@@ -12,16 +12,18 @@ pub(super) fn key_of(version: Option<Version>) -> u64 {
 }
 
 /// Of the entries of two copies of a station, the greater word is that of the sounder disk.
-pub(super) fn pack(entrant: Entrant) -> u64 {
+pub(super) fn pack(entrant: Entrant, run: Run) -> u64 {
     let disk = match entrant.disk {
-        Disk::Copied => 0,
-        Disk::Behind(idle) => 1 << u16::BITS | u64::from(idle),
+        Disk::Unmarked => 0,
+        Disk::Behind { idle_from } => {
+            Disk::age(idle_from, run).map_or(0, |age| 1 << u16::BITS | u64::from(age))
+        }
         Disk::Sound => 2 << u16::BITS,
     };
     (disk << KEY | key_of(entrant.snapshot)) << 1 | u64::from(entrant.has_committed)
 }
 
-pub(super) fn unpack(id: StationId, word: u64) -> Entrant {
+pub(super) fn unpack(id: StationId, word: u64, run: Run) -> Entrant {
     let (key, disk) = (word >> 1, word >> 1 >> KEY);
     let version = |run: u32| Version {
         is_current: key >> u32::BITS & 1 == 1,
@@ -33,8 +35,8 @@ pub(super) fn unpack(id: StationId, word: u64) -> Entrant {
         has_committed: word & 1 == 1,
         disk: match disk >> u16::BITS {
             2 => Disk::Sound,
-            1 => Disk::Behind(disk as u16),
-            _ => Disk::Copied,
+            1 => Disk::of_age(disk as u16, run),
+            _ => Disk::Unmarked,
         },
     }
 }
@@ -50,9 +52,9 @@ fn every_entry_reads_back_and_fits_its_frame() {
     });
     for disk in [
         Disk::Sound,
-        Disk::Behind(0),
-        Disk::Behind(u16::MAX),
-        Disk::Copied,
+        Disk::Behind { idle_from: 0 },
+        Disk::Behind { idle_from: 8 },
+        Disk::Unmarked,
     ] {
         for (snapshot, has_committed) in versions
             .into_iter()
@@ -65,8 +67,8 @@ fn every_entry_reads_back_and_fits_its_frame() {
                 has_committed,
                 disk,
             };
-            assert_eq!(unpack(9, pack(entrant)), entrant);
-            assert!(pack(entrant) < 1 << (crate::fence::frames::VOTER_ENTRY - 1));
+            assert_eq!(unpack(9, pack(entrant, 8), 8), entrant);
+            assert!(pack(entrant, 8) < 1 << (crate::fence::frames::VOTER_ENTRY - 1));
         }
     }
 }

@@ -134,8 +134,6 @@ impl MemoryStore {
         }
         let listed = list_passed_over(self, &passed_over);
         self.0.extend(listed.unwrap_or_default());
-        let doubt = crate::storage::voter::doubt_replica(self, other);
-        self.0.extend(doubt.unwrap_or_default());
     }
 }
 

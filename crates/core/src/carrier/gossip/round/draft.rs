@@ -137,7 +137,7 @@ impl Round {
     }
 
     pub fn rovers_needed(&self, snapshot: &Snapshot) -> usize {
-        snapshot.rovers_needed(&self.fleet, &Vec::from_iter(self.table.entries()))
+        snapshot.rovers_needed(&self.fleet, self.run, &Vec::from_iter(self.table.entries()))
     }
 
     /// The senders whose bundles the table wants, and those that have arrived.

@@ -1,0 +1,171 @@
+//! The file `identity/mark`, which has a voter's [`Record::Mark`] where no backup of the store replaces it.
+//!
+//! It is written in place, which a full disk allows and takes one sync. It has two slots, and a write goes to the
+//! older. So one that a power cut tears leaves the mark before it, which shows that the store has the later one.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use quiet_mesh_core::layout::MarkRecord;
+use quiet_mesh_core::{Boot, Record, Store};
+use quiet_mesh_upgrade::{Traces, first_mark};
+
+use crate::fleet::Identity;
+use crate::folder::{Folder, remove_if_present, replace_file};
+
+/// No page of the disk has parts of both slots.
+const SLOT_LEN: usize = 4096;
+
+/// In `identity/may-have-voted`, once the station has had its first mark. Release 0.15.0 left that file empty.
+const HAS_HAD_MARK: &[u8] = b"marked\n";
+
+/// A station's hold on the file.
+pub(crate) struct MarkFile {
+    folder: Folder,
+    /// The count of writes up to the latest slot. None if the file must be made anew.
+    writes: Option<u64>,
+    latest: Option<MarkRecord>,
+    is_damaged: bool,
+    is_first_noted: bool,
+}
+
+/// Who has last run from a folder that has no mark.
+enum Past {
+    /// Nobody, or a release in which fixed stations had no vote.
+    NoVotingFence,
+    VotingFence,
+    /// This release, so the mark is lost.
+    Marked,
+}
+
+impl MarkFile {
+    /// Reads that of `folder`. One that cannot be read has no mark.
+    pub fn open(folder: &Folder) -> Self {
+        let bytes = fs::read(path(folder)).unwrap_or_default();
+        let slots = Vec::from_iter(bytes.chunks(SLOT_LEN).map(read_slot));
+        let latest = slots.iter().flatten().max_by_key(|it| it.1).copied();
+        let is_damaged = slots.iter().flatten().count() < 2;
+        MarkFile {
+            folder: folder.clone(),
+            writes: latest.map(|it| it.1).filter(|_| !is_damaged),
+            is_damaged,
+            latest: latest.map(|it| it.0),
+            is_first_noted: matches!(past(folder), Past::Marked),
+        }
+    }
+
+    pub fn latest(&self) -> Option<MarkRecord> {
+        self.latest
+    }
+
+    /// Whether the station has had one, and has none now.
+    pub fn is_lost(&self) -> bool {
+        self.latest.is_none() && self.is_first_noted
+    }
+
+    /// Mends a torn mark, or gives a station that has never had one its first, for the folder that is named `home`.
+    /// The `store` must be as this start has found it.
+    pub fn begin(&mut self, identity: &Identity, boot: Boot, store: &dyn Store, home: u64) {
+        if let Some(whole) = self.latest.filter(|_| self.is_damaged) {
+            // The other slot may have had a later mark. If so, a current store has that too.
+            let stored = store.get(Record::Mark).ok().flatten();
+            let stored = stored.and_then(|it| Record::Mark.decode::<MarkRecord>(&it).ok());
+            self.latest = stored.filter(|it| it.mark.saved > whole.mark.saved);
+            return;
+        }
+        let (folder, fleet, id) = (&self.folder, &identity.fleet, identity.id());
+        let has_second_copy = folder.log().exists();
+        let is_unused = !(identity.is_entered() || folder.store().exists() || has_second_copy);
+        let first = match past(folder) {
+            _ if self.latest.is_some() => return,
+            Past::Marked => return,
+            _ if matches!(boot, Boot::First { .. }) => Some(MarkRecord::default()),
+            // The folder of an epoch by hand, for an id that has voted from another.
+            Past::NoVotingFence if is_unused => {
+                let is_new = identity.card.roster.joined_in(id) == fleet.epoch()
+                    || fleet.link().begins_era();
+                (is_new && fleet.epoch() > 0).then(MarkRecord::default)
+            }
+            past => {
+                let traces = Traces {
+                    has_fence_voted: matches!(past, Past::VotingFence),
+                    has_second_copy,
+                    gauges: fs::read(folder.link_estimates()).ok(),
+                };
+                first_mark(store, fleet, id, &traces)
+            }
+        };
+        self.latest = first.map(|it| MarkRecord {
+            home: it.home.or(Some(home)),
+            ..it
+        });
+        // On a failing disk the next start does this again, since no vote is cast until it has succeeded.
+        drop(match self.latest {
+            Some(first) => self.save(first),
+            None => self.note_first(),
+        });
+    }
+
+    /// Syncs a new mark. After an error the file has this one or the last.
+    pub fn save(&mut self, record: MarkRecord) -> io::Result<()> {
+        let in_place = |writes: u64| {
+            let file = File::options().write(true).open(path(&self.folder))?;
+            file.write_all_at(&slot(record, writes), writes % 2 * SLOT_LEN as u64)?;
+            file.sync_data().map(|()| writes)
+        };
+        let anew = || replace_file(&path(&self.folder), &slot(record, 0).repeat(2)).map(|()| 0);
+        let writes = match self.writes.map(|it| in_place(it + 1)) {
+            Some(Err(error)) if error.kind() == ErrorKind::NotFound => anew(),
+            written => written.unwrap_or_else(anew),
+        }?;
+        (self.writes, self.latest) = (Some(writes), Some(record));
+        self.note_first()
+    }
+
+    /// Leaves the station with no mark until its next vote.
+    pub fn erase(mut self) -> io::Result<()> {
+        remove_if_present(&path(&self.folder))?;
+        // That syncs the removal too.
+        self.is_first_noted = false;
+        self.note_first()
+    }
+
+    fn note_first(&mut self) -> io::Result<()> {
+        if !self.is_first_noted {
+            replace_file(&note_path(&self.folder), HAS_HAD_MARK)?;
+            self.is_first_noted = true;
+        }
+        Ok(())
+    }
+}
+
+fn path(folder: &Folder) -> PathBuf {
+    folder.identity().join("mark")
+}
+
+fn note_path(folder: &Folder) -> PathBuf {
+    folder.identity().join("may-have-voted")
+}
+
+fn past(folder: &Folder) -> Past {
+    match fs::read(note_path(folder)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Past::NoVotingFence,
+        Ok(note) if note.is_empty() => Past::VotingFence,
+        _ => Past::Marked,
+    }
+}
+
+/// The length of the checksummed record, that record, and zeros.
+fn slot(record: MarkRecord, writes: u64) -> Vec<u8> {
+    let bytes = Record::Mark.encode(&(record, writes));
+    let mut slot = [&[bytes.len() as u8], &bytes[..]].concat();
+    slot.resize(SLOT_LEN, 0);
+    slot
+}
+
+fn read_slot(slot: &[u8]) -> Option<(MarkRecord, u64)> {
+    let (&len, rest) = slot.split_first()?;
+    Record::Mark.decode(rest.get(..len.into())?).ok()
+}
