@@ -56,7 +56,7 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
         format!("--{option} {}/{option}.geojson", layers.display())
     };
     let area = polygon("area", [6.995, 45.999, 7.001, 46.012]);
-    let cliff = polygon("keep-out", [6.9975, 46.003, 7.02, 46.009]);
+    let cliff = polygon("keep-out", [6.9975, 46.003, 7.02, 46.008]);
     let folder = &Scratch::planned(&format!("{area} {cliff} --park R7"));
     let plan = folder.parse("planned/plan.json");
     assert_eq!(plan["fence"]["parked_rovers"], json!(1));
@@ -65,12 +65,12 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
     assert!(planned.stations[7].is_in_fence() && planned.rovers().len() == 30);
     for (_, stop) in planned.walking_order() {
         let at = planned.locate(stop.place);
-        assert!(at.lon.unwrap() < 6.9975 || !(46.003..46.009).contains(&at.lat.unwrap()));
+        assert!(at.lon.unwrap() < 6.9975 || !(46.003..46.008).contains(&at.lat.unwrap()));
     }
     // No listener can stand near the floor's edge there, so that is left out, and named.
     assert!((0.7..1.0).contains(&number(&plan["fence"]["served_share"])));
     for place in items(&plan["fence"]["unserved"]) {
-        assert!((46.002..46.01).contains(&number(&place["lat"])));
+        assert!((46.002..46.009).contains(&number(&place["lat"])));
     }
 }
 
@@ -364,4 +364,30 @@ fn the_fence_of_an_area_in_degrees_does_not_follow_the_rovers() {
             .map(|it| (it.origin, it.fence()))
     });
     assert!(west == east);
+}
+
+#[test]
+fn a_fence_that_serves_too_few_of_the_rovers_is_not_written() {
+    let folder = &Scratch::new();
+    let places = (0..30)
+        .map(|it| 50 + 100 * it)
+        .chain((0..20).map(|it| 3700 + 15 * it));
+    folder.write(
+        "rovers.csv",
+        &format!(
+            "x_m,y_m\n{}",
+            String::from_iter(places.map(|it| format!("{it},0\n")))
+        ),
+    );
+    folder.write(
+        "ground.csv",
+        "line,x_m,y_m,width_m\n0,0,0,100\n0,4000,0,100\n",
+    );
+    folder.write(
+        "marsh.csv",
+        "line,x_m,y_m\n0,3450,-500\n0,4500,-500\n0,4500,500\n0,3450,500\n",
+    );
+    let line = "plan rovers.csv --range 250 --ground ground.csv --keep-out marsh.csv --out planned";
+    folder.refuses(line, "20 of the 50 rovers");
+    assert!(!folder.join("planned").exists());
 }

@@ -286,10 +286,15 @@ impl PlanOptions {
     }
 }
 
-/// Refuses a fence that would not count its floor with every station up.
+/// Refuses a fence that would not count its rovers or its floor with every station up.
 fn check_commits(scenario: &Scenario, report: &PlanReport) -> Result<()> {
     let is_shown = (report.commits.as_ref()).is_some_and(|it| it.member_share >= ENOUGH_COUNTED);
     if scenario.has_fence() && scenario.has_floor() && !is_shown {
+        let (unserved, rovers) = (scenario.strays().len(), scenario.rovers().len());
+        ensure!(
+            (rovers - unserved) as f64 >= ENOUGH_COUNTED * rovers as f64,
+            "this fence serves no floor where {unserved} of the {rovers} rovers stand, so nothing is written: let relays stand nearer to them, or give the rovers' places on the served floor"
+        );
         let share = counted_share(scenario, &[])?;
         ensure!(
             share >= ENOUGH_COUNTED,
