@@ -139,8 +139,11 @@ class Client:
         body = {it: offer[it] for it in ("add", "key", "replaces", "unanswered") if it in offer}
         body = {name: value for name, value in body.items() if value is not None}
         is_first = offer["is_followed"] and "unanswered" not in offer
+        status = await self.station.call("/v1/status")
+        if "lapse" in status and "key" in body and status.get("resend"):
+            body["date"] = status["resend"]["date"]
         if is_first:
-            if not (clock := (await self.station.call("/v1/status")).get("clock")):
+            if not (clock := status.get("clock")):
                 return False
             self.note(
                 "sending", offer=number, next_run=0 if clock["run"] is None else clock["run"] + 1

@@ -118,7 +118,10 @@ class Play:
         async with asyncio.timeout(PATIENCE_S):
             while True:
                 with suppress(NoAnswerError):
-                    answer = await station.call("/v1/inputs", {"add": add, "key": str(add)})
+                    body = {"add": add, "key": str(add)}
+                    if resend := (await station.call("/v1/status")).get("resend"):
+                        body["date"] = resend["date"]
+                    answer = await station.call("/v1/inputs", body)
                     self.log.add("answer", at=station.folder.name, add=add, **answer)
                     if "error" not in answer:
                         return self.inputs.append((station, add, answer["first_run"]))

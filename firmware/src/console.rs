@@ -3,7 +3,7 @@
 use alloc::string::ToString;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::{Change, Event, Input, Refusal, Run};
+use quiet_mesh_core::{Change, Event, Input, Receipt, Refusal, Run};
 use serde_json::{Value, json};
 
 use crate::{Error, Nor, Rover};
@@ -16,6 +16,9 @@ const BUSY: &str = "the rover has no room for more inputs today, or must first r
 const FORGOTTEN: &str = "an earlier input has probably counted under this key, so this one is not taken: \
     use another key only if it is new";
 
+const UNDATED: &str = "the rover has lost keys within the last day, and this one may have counted: \
+    only if it is new, send it again with this date";
+
 impl<F: Nor> Rover<F> {
     /// Call it only between runs. An answer names the `key` or the `run` of its line, since a restart
     /// leaves the lines that were waiting unanswered.
@@ -24,7 +27,7 @@ impl<F: Nor> Rover<F> {
         let mut answer =
             (self.obey(&words)).unwrap_or_else(|error| json!({ "error": error.to_string() }));
         match words[..] {
-            ["add", _, key] => answer["key"] = key.into(),
+            ["add", _, key, ..] => answer["key"] = key.into(),
             ["result", run] => answer["run"] = run.parse::<Run>().ok().into(),
             _ => {}
         }
@@ -34,18 +37,29 @@ impl<F: Nor> Rover<F> {
     fn obey(&mut self, words: &[&str]) -> Result<Value, Error> {
         match *words {
             ["add", amount, key] => self.submit(&Input::add(amount.parse()?).key(key)),
-            ["total", total, season] => self.total(total.parse()?, season.parse()?),
+            ["add", amount, key, date] => self.submit(&Input {
+                date: Some(date.parse::<Receipt>()?.into()),
+                ..Input::add(amount.parse()?).key(key)
+            }),
+            ["total", total, season] => self.total(total.parse()?, season.parse()?, 0),
+            ["total", total, season, revision] => {
+                self.total(total.parse()?, season.parse()?, revision.parse()?)
+            }
             ["result", run] => self.result(run.parse()?),
             ["status"] => Ok(json!({ "shut_out": self.is_shut_out, "node": self.node.status() })),
-            _ => Err("say `total TOTAL SEASON`, `add AMOUNT KEY`, `result RUN` or `status`".into()),
+            _ => Err("say `total TOTAL SEASON [REVISION]`, `add AMOUNT KEY [DATE]`, `result RUN` or `status`".into()),
         }
     }
 
-    fn total(&mut self, total: u32, season: u32) -> Result<Value, Error> {
-        self.submit(&Input::new("tally", Change::Total { total, season }))?;
-        Ok(json!(
-            self.node.inquiry(None).total("tally", season, total)?
-        ))
+    fn total(&mut self, total: u32, season: u32, revision: u32) -> Result<Value, Error> {
+        let input = Input {
+            revision,
+            ..Input::new("tally", Change::Total { total, season })
+        };
+        match self.submit(&input)? {
+            refusal if refusal.get("error").is_some() => Ok(refusal),
+            _ => Ok(json!(self.node.inquiry(None).total(&input)?)),
+        }
     }
 
     /// It has no `committed` only if the rover never did commit the run, and never will.
@@ -79,6 +93,14 @@ impl<F: Nor> Rover<F> {
                 Event::Answer { ticket, answer } if ticket == own => {
                     return match answer {
                         Err(Refusal::Busy) => Err(BUSY.into()),
+                        Err(Refusal::Undated) => {
+                            let date = self.node.resend().and_then(|it| it.date);
+                            Ok(json!({ "error": UNDATED, "date": date }))
+                        }
+                        Err(refusal @ Refusal::TallyChanged { tally, revision }) => {
+                            let error = refusal.to_string();
+                            Ok(json!({ "error": error, "tally": tally, "revision": revision }))
+                        }
                         answer => Ok(json!(answer?)),
                     };
                 }

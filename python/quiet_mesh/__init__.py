@@ -24,7 +24,7 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import Line, Note, first_sending, last_seen
+from .notes import Line, Note, first_sending, last_seen, note_sending
 
 Json = dict[str, Any]
 _NOTE_ERRORS = (OSError, RuntimeError)
@@ -55,16 +55,24 @@ class Unconfirmed(Exception):
 class Sender(ABC):
     """What a station and a gateway both take. A call that is repeated with its key counts once."""
 
-    def total(self, total: int, *, season: int = 0, field: str = "tally") -> Json:
+    def total(
+        self, total: int, *, season: int = 0, revision: int = 0, field: str = "tally"
+    ) -> Json:
         """Raises a tally to all that its only writer has counted in a season. Returns once a `run` has that.
 
-        It is always safe to repeat, from any process. Keep `season` with the count.
+        Any process may repeat it. After an addition or a correction it is refused as `tally-changed`,
+        with the `tally` to count on from and its `revision`. Keep that and `season` with the count.
         """
-        return self._confirm("total", {"field": field, "total": total, "season": season})
+        body = {"field": field, "total": total, "season": season}
+        return self._confirm("total", body | ({"revision": revision} if revision else {}))
 
-    def add(self, amount: int, *, key: str, field: str = "tally") -> Json:
-        """Adds to a tally, or corrects it. Returns once a `run` has counted that."""
-        return self._confirm("input", {"field": field, "add": amount, "key": key})
+    def add(self, amount: int, *, key: str, field: str = "tally", is_new: bool = False) -> Json:
+        """Adds to a tally, or corrects it. Returns once a `run` has counted that.
+
+        If the notes were lost with the rover's log, the answer has the error `undated` for a day.
+        `is_new` then vouches that the key was not sent before that loss.
+        """
+        return self._confirm("input", {"field": field, "add": amount, "key": key}, is_new)
 
     def set(self, field: str, value: int | None, *, key: str) -> Json:
         """Replaces a reading, or clears it. Returns once a `run` has counted that."""
@@ -86,16 +94,16 @@ class Sender(ABC):
         body: Json = {"text": text, "to": to, "last_run": last_run, "key": key}
         return self._confirm("order", body | ({"urgent": True} if urgent else {}))
 
-    def _confirm(self, kind: str, body: Json) -> Json:
+    def _confirm(self, kind: str, body: Json, is_new: bool = False) -> Json:
         if kind != "total" and not isinstance(body["key"], str):
             raise TypeError("without a key, which is a text, what is sent again could count twice")
-        answer = self._deliver(kind, body)
+        answer = self._deliver(kind, body, is_new)
         if answer["fate"] not in ("counted", "delivered"):
             raise Refused(answer) if answer["fate"] == "refused" else Unconfirmed(answer)
         return answer
 
     @abstractmethod
-    def _deliver(self, kind: str, body: Json) -> Json: ...
+    def _deliver(self, kind: str, body: Json, is_new: bool) -> Json: ...
 
 
 @dataclass
@@ -108,6 +116,8 @@ class _Call:
     # How many of its key's lines it has seen in the notes, and whether it has yet to add one.
     noted: int = 0
     must_note: bool = True
+    # Whether any earlier sending of its key would be known. If not, the station decides.
+    is_new: bool = False
     # If it began before the station could date it: no earlier run was the next then.
     waited_from: int | None = None
     lock: Lock = field(default_factory=Lock)
@@ -187,10 +197,11 @@ class Station(Sender):
         os.listdir(self.folder)
         self._calls: dict[str, _Call] = {}
 
-    def _deliver(self, kind: str, body: Json) -> Json:
+    def _deliver(self, kind: str, body: Json, is_new: bool) -> Json:
         if kind == "total":
             return _persist(partial(self._total, body), time.monotonic() + self.timeout)
         call = self._calls.setdefault(json.dumps(body), _Call(body))
+        call.is_new |= is_new
 
         def step() -> Json | None:
             with call.lock:
@@ -236,12 +247,21 @@ class Station(Sender):
         if status["clock"] is None:
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
+        note = partial(Note, self.state, status["fleet"], status["station"])
+        if call.must_note:
+            with suppress(*_NOTE_ERRORS):
+                now = {"epoch": status["epoch"], "run": status["next_run"]["run"]}
+                call.is_new |= note_sending(note("", "sent/"), now, status.get("lapse"))
         if _needs_date(body):
             if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
                 call.waited_from = first.next_run
+            # It will be told to wait, and a station's date would then pass for that of its first sending.
+            if status["recovering"] and not call.is_new and call.waited_from is None:
+                call.waited_from = status["next_run"]["run"]
+                with suppress(*_NOTE_ERRORS):
+                    note(body["key"], "wait/").append(call.waited_from, only_after=0)
             with suppress(*_NOTE_ERRORS):
-                wait = Note(self.state, status["fleet"], status["station"], body["key"], "wait/")
-                call.waited_from = next(iter(wait.read()), call.waited_from)
+                call.waited_from = next(iter(note(body["key"], "wait/").read()), call.waited_from)
             if call.waited_from is not None:
                 resend["date"] = body["date"] = str(call.waited_from)
         body.update(self._note(status, resend, call))
@@ -249,17 +269,24 @@ class Station(Sender):
         if "date" in body and "down_from" in status:
             body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
+        if call.is_new and status.get("lapse") and body.get("add", 0) > 0:
+            sent.setdefault("date", resend["date"])
         # Unless this attempt gets an answer, the station may have taken it.
-        body.update(resend | sent)
+        is_sure = call.is_new or "set" in body
+        body.update(resend | ({} if is_sure else {"unanswered": 0, "epoch": 0}) | sent)
         try:
             ack = self.call("/v1/inputs", sent)
         except Refused as refusal:
             if refusal.error == "unsettled":
                 return refusal.receipt or str(sent.get("unanswered", 0))
+            if refusal.error == "undated" and call.is_new:
+                return None
             if refusal.error != "not-saved" and "unanswered" not in sent:
                 del body["unanswered"], body["epoch"]
+                if not is_sure and "date" not in sent:
+                    del body["date"]
                 # A repeat of an input that came too late must keep its date.
-                if not refusal.retry and refusal.error != "superseded":
+                if (not refusal.retry or not is_sure) and refusal.error != "superseded":
                     call.must_note = True
                     with suppress(*_NOTE_ERRORS):
                         self._note_of(status, call).append(None, only_after=call.noted)
@@ -300,9 +327,12 @@ class Station(Sender):
                 lines, added = note.append(first if is_past else resend), 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            if call.must_note and "replaces" not in call.body:
+            is_first = call.must_note and not call.is_new and "replaces" not in call.body
+            # The station knows a repeat of an addition, or refuses it. Any other may be of an earlier time.
+            if is_first and "set" in call.body:
                 unknown = {"unanswered": 0, "epoch": 0, "first_date": None}
-                unknown |= {"date": "0"} if call.body.get("add", 0) < 0 else {}
+            elif is_first and call.body["add"] < 0 and status["season"] > 0:
+                unknown = {"date": "0", "first_date": None}
         first = first_sending(lines) if len(lines) > call.noted else {}
         call.noted, call.must_note = len(lines) + added, False
         return first or unknown

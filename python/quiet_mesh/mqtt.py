@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from paho.mqtt.client import Client, MQTTMessage
 
 from . import _NOTE_ERRORS, Json, Refused, Sender
-from .notes import Note, first_sending
+from .notes import Note, first_sending, note_sending
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
@@ -30,7 +30,6 @@ DATE_SECONDS = 1.0
 _AT_ANY_TIME: Json = {"unanswered": 0, "epoch": 0, "gateway": None}
 _RESEND = ("unanswered", "epoch", "date", "after", "gateway")
 _CARRIED = (*_RESEND, "fleet", "given", "place", "withdrawn")
-_MENDED_BY_A_REPEAT = ("undated", "unconfirmed")
 
 
 class Gateway(Sender):
@@ -69,13 +68,13 @@ class Gateway(Sender):
                 if call.to.broker is self.broker:
                     call.hear(message.topic.removeprefix(f"{call.to.topic}/"), news, message.retain)
 
-    def _deliver(self, kind: str, body: Json) -> Json:
+    def _deliver(self, kind: str, body: Json, is_new: bool) -> Json:
         # The gateway could not read such a message's key, so no answer would name it.
         if any(isinstance(it, (int, float)) and not abs(it) < 2**64 for it in body.values()):
             raise Refused({"error": "bad-request", "message": "a number is out of range"})
         if len(_encode(body)) > MAX_MESSAGE_BYTES:
             raise Refused({"error": "too-large", "message": f"over {MAX_MESSAGE_BYTES} bytes"})
-        call, end = _Call(self, kind, body), time.monotonic() + self.timeout
+        call, end = _Call(self, kind, body, is_new), time.monotonic() + self.timeout
         self._calls.add(call)
         try:
             while time.monotonic() < end:
@@ -97,8 +96,8 @@ class _Call:
     It is sent only to a gateway that has just published a date, since a retained one can be old.
     """
 
-    def __init__(self, to: Gateway, kind: str, body: Json) -> None:
-        self.to, self.kind, self.body = to, kind, body
+    def __init__(self, to: Gateway, kind: str, body: Json, is_new: bool) -> None:
+        self.to, self.kind, self.body, self._is_new = to, kind, body, is_new
         self.is_sent = False
         self._topic = f"{to.topic}/{'order' if kind == 'order' else 'input'}"
         self._news: SimpleQueue[tuple[str, Any]] = SimpleQueue()
@@ -115,8 +114,10 @@ class _Call:
         if name == "keys/date":
             resend = {it: news["resend"][it] for it in _RESEND if it in news["resend"]}
             ages = [(str(date), float(age)) for date, age in news.get("dates", [])]
-            date = _Date(_seen(news), resend, ages, news.get("needs_dates") is True)
-            self._news.put(("old date" if is_retained else "date", date))
+            date = _Date(
+                _seen(news), resend, ages, news.get("needs_dates") is True, news.get("lapse")
+            )
+            self._news.put(("old date" if is_retained or news.get("stale") else "date", date))
         elif name == "fate":
             # The answer to another request with this key says nothing of this one.
             # One that was too long for the broker has only the key.
@@ -151,7 +152,7 @@ class _Call:
                     self._publish(self._carried(news))
             elif news.get("error") == "other-fleet":
                 pass
-            elif news.get("error") in _MENDED_BY_A_REPEAT and self._fleet and not was_asked:
+            elif news.get("error") == "undated" and self._fleet and not was_asked:
                 was_asked = True
                 self._publish(self._first.get(self._fleet, {}))
             else:
@@ -206,6 +207,16 @@ class _Call:
         dated = {"date": self._wait.date(fleet)} if self._wait else {}
         undated = _AT_ANY_TIME if self.is_sent or self._read("") else {}
         resend = date.resend | dated | undated
+        is_new = self._is_new
+        try:
+            now = {"epoch": date.resend["epoch"], "run": date.resend["unanswered"]}
+            dates = Note(self.to.state, fleet, self.to.station, "", "sent/")
+            is_new |= note_sending(dates, now, date.lapse)
+        except _NOTE_ERRORS as error:
+            warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
+        # Notes that were lost with the log have no date to give, so the gateway decides.
+        if not is_new and "add" in self.body and not first_sending(self._read(fleet)):
+            return self._first.setdefault(fleet, dated)
         try:
             first = first_sending(earlier := self._note(fleet).append(resend))
             self._lines = None if first else len(earlier) + 1
@@ -263,6 +274,7 @@ class _Date(NamedTuple):
     resend: Json
     ages: list[tuple[str, float]]
     is_needed: bool
+    lapse: Json | None
 
 
 def _seen(news: Json) -> Json:

@@ -88,6 +88,19 @@ def first_sending(lines: list[Line]) -> dict[str, Any]:
     return first
 
 
+def note_sending(sent: Note, now: dict[str, int], lapse: dict[str, Any] | None) -> bool:
+    """Notes that a key is sent `now`. Returns whether the notes have outlived the station's `lapse`.
+
+    Only then do they have every key of theirs that the station has lost.
+    """
+    if (dates := sent.read())[-1:] != [now]:
+        sent.append(now)
+    if not lapse:
+        return True
+    after, until = -1 if lapse["after"] is None else lapse["after"], lapse["until"]
+    return any(after < it["run"] <= until["run"] and it["epoch"] <= until["epoch"] for it in dates)
+
+
 class LastSeen(NamedTuple):
     """What a station leaves beside its socket. crates/client/src/last_seen.rs has its form."""
 

@@ -400,8 +400,7 @@ def test_known_issue_a_lost_message_with_no_number_is_an_alarm(camp: Camp) -> No
     assert "may be lost" in camp.get(url)
 
 
-@known_issue
-def test_known_issue_a_held_correction_with_no_date_stays_in_its_season(camp: Camp) -> None:
+def test_a_held_correction_with_no_date_stays_in_its_season(camp: Camp) -> None:
     camp.broker()
     crew, bridge = camp.subscribe(), camp.subscribe().client
     camp.gateway()
@@ -423,6 +422,8 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     camp.gateway()
     camp.logged("gateway", "broker is connected")
     crew.send("input", '{"add": 5, "key": "a"}', retain=True)
+    crew.wait(FATE, key="a", error="retained")
+    crew.send("input", '{"add": 5, "key": "a"}')
     crew.wait(FATE, key="a", fate="waiting")
     assert camp.play()["sum"] == crew.wait("result")["result"]["sum"] == 5
     camp.kill("gateway", "air", *"0123")

@@ -29,6 +29,10 @@ def send(crew: Subscriber, key: str, fate: str, kind: str = "input", **body: obj
     crew.wait(FATE, key=key, fate=fate)
 
 
+def last_date(crew: Subscriber) -> str:
+    return str(json.loads(until(lambda: crew.texts(DATE))[-1])["resend"]["date"])
+
+
 def last_word(camp: Camp, crew: Subscriber, key: str) -> str:
     """Plays until there is one."""
 
@@ -153,12 +157,10 @@ def test_a_backup_does_not_count_what_a_later_state_had_refused(
         camp.kill("gateway")
     crew = camp.subscribe()
     camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
-    assert last_word(camp, crew, "typo") == "unconfirmed" and camp.play()["sum"] == 1000
+    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
 
 
-def test_a_correction_that_a_local_input_overtook_counts_if_it_is_repeated(
-    camp: Camp, crew: Subscriber
-) -> None:
+def test_a_correction_that_a_local_input_overtook_counts(camp: Camp, crew: Subscriber) -> None:
     camp.kill("0")
     send(crew, "fix", "queued", add=-400)
     camp.kill("gateway")
@@ -166,8 +168,7 @@ def test_a_correction_that_a_local_input_overtook_counts_if_it_is_repeated(
     camp.run(f"submit {ROVER} --add 1000 --key local")
     camp.play(2)
     camp.gateway()
-    crew.wait(FATE, key="fix", error="unconfirmed")
-    send(crew, "fix", "waiting", add=-400)
+    crew.wait(FATE, key="fix", fate="waiting")
     assert camp.play()["sum"] == 600
 
 
@@ -268,7 +269,7 @@ def test_a_total_undoes_no_correction_that_followed_it(
         camp.kill("gateway")
         camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
     if total_is != "lost with the log":
-        crew.wait(FATE, kind="total", error="unconfirmed")
+        crew.wait(FATE, kind="total", error="tally-changed", tally=100)
     assert camp.play(2)["sum"] == 100
 
 
@@ -283,6 +284,9 @@ def test_only_the_latest_totals_wait(camp: Camp, crew: Subscriber) -> None:
     url = camp.logged("gateway", r"http://\S+/")
     assert "_open_requests 5\n" in camp.get(f"{url}metrics")
     camp.stations(0)
+    until(lambda: camp.play() and "tally-changed" in str(crew.texts(FATE)))
+    revision = crew.wait(FATE, error="tally-changed", tally=100)["revision"]
+    crew.send("input", json.dumps({"total": 150, "revision": revision}))
     until(lambda: camp.play() and '"counted":150' in str(crew.texts(FATE)))
     assert camp.play(2)["sum"] == 150
 
@@ -386,7 +390,7 @@ def test_a_correction_that_waited_takes_from_no_later_season(
     camp.play()
     crew.wait(FATE, key="typo", fate="counted")
     camp.kill(away)
-    crew.send("input", '{"add": -36, "key": "fix"}')
+    crew.send("input", json.dumps({"add": -36, "key": "fix", "date": last_date(crew)}))
     if away == "0":
         crew.wait(FATE, key="fix", fate="queued")
         camp.kill("gateway")
@@ -414,7 +418,7 @@ def test_a_correction_at_the_end_of_an_outage_is_of_the_new_season(
     camp.stations(0)
     camp.play(30)
     send(crew, "sample", "queued", add=100)
-    send(crew, "fix", "queued", add=-30)
+    send(crew, "fix", "queued", add=-30, date=last_date(crew))
     way.symlink_to(ROVER)
     until(lambda: sum('"fix"' in it for it in crew.texts(FATE)) > 1)
     assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
@@ -429,7 +433,7 @@ def test_a_correction_goes_with_the_additions_that_cover_it_whatever_the_clock(
     began = time.monotonic()
     camp.play(3)
     send(crew, "sample", "queued", add=100)
-    send(crew, "fix", "queued", add=amount)
+    send(crew, "fix", "queued", add=amount, date=last_date(crew))
     # By the time of day, both came early in the outage.
     time.sleep(time.monotonic() - began)
     camp.kill("gateway")
@@ -449,8 +453,14 @@ def test_a_correction_keeps_its_cover_behind_a_request_that_is_busy(
     camp.kill("0")
     camp.play(6)
     send(crew, "sample", "queued", add=50)
-    send(crew, "ahead", "queued", "input", **ahead)
-    send(crew, "fix", "queued", add=-10)
+    send(
+        crew,
+        "ahead",
+        "queued",
+        "input",
+        **ahead | ({"date": last_date(crew)} if "add" in ahead else {}),
+    )
+    send(crew, "fix", "queued", add=-10, date=last_date(crew))
     camp.stations(0)
     # Whether the station takes the first before its next commit depends on the epoch that it starts in.
     time.sleep(2)
@@ -466,7 +476,7 @@ def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp.run(f"submit {ROVER} --add 100")
     until(lambda: '"heard":"6' in crew.texts(DATE)[-1])
     camp.kill("gateway")
-    crew.send("input", '{"add": -30, "key": "fix"}')
+    crew.send("input", json.dumps({"add": -30, "key": "fix", "date": last_date(crew)}))
     camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
     assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
 

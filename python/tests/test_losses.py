@@ -62,7 +62,7 @@ def test_a_key_counts_once_though_the_log_and_the_client_are_lost(camp: Camp) ->
         add(camp, Station("fleet/station-0", timeout=150), 5, "old")
     lose_the_log(camp)
     assert_only_a_new_key_counts(camp, Station("fleet/station-0", timeout=150))
-    with pytest.warns(match="cannot note"), pytest.raises(Unconfirmed):
+    with pytest.warns(match="cannot note"), pytest.raises(Refused, match="has lost keys"):
         add(camp, Station("fleet/station-0", timeout=150, state="mesh/stations.csv"), 5, "old")
 
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, until
 from quiet_mesh import Json
 from quiet_mesh.mqtt import Gateway
 
@@ -195,8 +195,7 @@ def test_a_bridge_does_not_repeat_an_earlier_fleet_s_input(camp: Camp, restarts:
     crew.wait(FATE, key="a", fate="waiting")
 
 
-@known_issue
-def test_known_issue_a_retained_input_that_a_bridge_first_brings_is_refused(camp: Camp) -> None:
+def test_a_retained_input_that_a_bridge_first_brings_is_refused(camp: Camp) -> None:
     bridge = Bridge(camp)
     camp.subscribe(port=OFFICE).send("input", '{"add": 5, "key": "a"}', retain=True)
     bridge.cut()

@@ -20,7 +20,7 @@ Attempt = Callable[[], str | None]
 
 
 class Submit(Sender):
-    def _deliver(self, kind: str, body: Json) -> Json:
+    def _deliver(self, kind: str, body: Json, is_new: bool) -> Json:
         options = [f"--{name}={value}" for name, value in body.items()]
         command = [PROGRAM, "submit", ROVER, "--json", "--timeout=0", "--wait", *options]
         done = subprocess.run(command, capture_output=True, text=True, timeout=150, check=False)

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Resend, Run, Stamp, Time, Tracked};
+use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Resend, Run, Stamp, StationId, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::notes::{self, Note, first_sending};
@@ -29,6 +29,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     deadline: Option<Instant>,
     pub(crate) notes: Option<PathBuf>,
+    /// Whether it has no notes because its program keeps track of keys, and not for want of a home.
+    trusts_keys: bool,
 }
 
 impl Client {
@@ -43,6 +45,7 @@ impl Client {
             timeout: Duration::from_secs(30),
             deadline: None,
             notes: notes::default_folder(),
+            trusts_keys: false,
         }
     }
 
@@ -63,7 +66,7 @@ impl Client {
     /// counts once, though the rover has lost its log. The default is `quiet-mesh` in `$XDG_STATE_HOME` or
     /// `~/.local/state`. None is for a program that saves its deliveries itself.
     pub fn with_notes(mut self, folder: Option<PathBuf>) -> Self {
-        self.notes = folder;
+        (self.trusts_keys, self.notes) = (folder.is_none(), folder);
         self
     }
 
@@ -95,7 +98,12 @@ impl Client {
         }
         let status = self.status_for(delivery)?;
         let now = self.prepare_by(delivery, &status)?;
-        match self.submit(delivery.submission()) {
+        let mut answer = self.submit(&delivery.to_send(status.lapse.is_some()));
+        if matches!(&answer, Err(Error::Refused(it)) if it.error == "undated") && delivery.undated()
+        {
+            answer = self.submit(delivery.submission());
+        }
+        match answer {
             Ok(ack) => delivery.acknowledged(ack),
             Err(Error::Refused(problem))
                 if problem.error == "unsettled"
@@ -105,8 +113,16 @@ impl Client {
             }
             Err(error) => {
                 if error.may_have_acted() {
+                    // This sending's date must not pass for that of the first.
+                    if !delivery.noting.is_sure
+                        && delivery.submission().add.is_some()
+                        && delivery.submission().unanswered.is_none()
+                    {
+                        delivery.may_have_been_sent(&notes::at_any_time());
+                    }
                     delivery.unanswered(now.run);
-                } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
+                } else if frees_key(&error, delivery) && delivery.submission().unanswered.is_none()
+                {
                     self.note_refusal(delivery, &status);
                 }
                 return Err(error);
@@ -126,20 +142,28 @@ impl Client {
     pub fn status_for(&self, delivery: &mut Delivery) -> Result<Status, Error> {
         let is_undated = delivery.needs_date() && delivery.waited_from.is_none();
         // A program that saves its deliveries dates their waits too.
-        let Some(folder) = self.notes.as_ref().filter(|_| is_undated) else {
+        if self.notes.is_none() || !is_undated {
             return self.status();
-        };
+        }
         let (asked, seen) = (Instant::now(), LastSeen::beside(&self.socket));
         let status = self.status();
         if !status.as_ref().is_ok_and(|it| it.clock.is_some()) || asked.elapsed() > LAST_ANSWER {
-            delivery.waited_from = Some(seen.as_ref().map_or(0, |it| it.next_run));
-            if let Some(seen) = seen.filter(|_| delivery.noting.is_due) {
-                let note = Note::of_wait(folder, &seen.fleet, seen.station, delivery.key());
-                // Notes that cannot be written are dealt with at the first sending.
-                let _ = note.append_if(&seen.next_run, |lines| lines == 0);
+            match seen {
+                Some(it) => self.note_wait(delivery, (&it.fleet, it.station), it.next_run),
+                None => delivery.waited_from = Some(0),
             }
         }
         status
+    }
+
+    /// Notes that a correction has waited for its station from `run` on, unless it has for longer.
+    fn note_wait(&self, delivery: &mut Delivery, (fleet, id): (&str, StationId), run: Run) {
+        delivery.waited_from.get_or_insert(run);
+        if let Some(folder) = self.notes.as_ref().filter(|_| delivery.noting.is_due) {
+            // Notes that cannot be written are dealt with at the first sending.
+            let _ = Note::of_wait(folder, fleet, id, delivery.key())
+                .append_if(&run, |lines| lines == 0);
+        }
     }
 
     /// The date of a correction that has waited for its station, in this process or an earlier one.
@@ -155,6 +179,18 @@ impl Client {
     }
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
+        delivery.noting.is_sure |= self.trusts_keys;
+        if delivery.needs_notes() {
+            let noted = (self.notes.as_ref()).map(|it| notes::note_sending(it, status));
+            delivery.noting.is_sure |= matches!(noted, Some(Ok(true)));
+        }
+        // It will be told to wait, and a station's date would then pass for that of its first sending.
+        if let Some(next) = status.next_run.as_ref().filter(|_| status.recovering)
+            && delivery.needs_date()
+            && !delivery.noting.is_sure
+        {
+            self.note_wait(delivery, (&status.fleet, status.station), next.run);
+        }
         let (mut resend, wait) = (status.resend.clone(), self.date_of_wait(delivery, status));
         if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
             resend.date.clone_from(&wait);
@@ -182,7 +218,11 @@ impl Client {
 
     /// Notes the delivery's key, and tells it if another has sent that since it last looked.
     fn note(&self, delivery: &mut Delivery, status: &Status, resend: Option<&Resend>) {
-        let Some(folder) = &self.notes else { return };
+        let Some(folder) = &self.notes else {
+            delivery.noting.error =
+                (!self.trusts_keys).then(|| "a home folder, since there is none".into());
+            return;
+        };
         let note = Note::of(folder, status, delivery.key());
         let earlier = (delivery.needs_notes())
             .then(|| notes::first_sending_in_database(folder, status, delivery.key()));
@@ -460,23 +500,26 @@ impl Client {
 fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
     let by_records = was_sent.then(|| status.last_run.map_or(0, |run| run + 1));
     let run = status.clock.map(|it| Time::from(it).next_run());
-    let run = run.or(by_records).ok_or_else(|| Problem {
-        error: "no-time-lock".to_owned(),
-        message: Refusal::NoTimeLock.to_string(),
-        retry: true,
-        ..Problem::default()
-    })?;
+    let run = (run.or(by_records)).ok_or_else(|| temporary("no-time-lock", Refusal::NoTimeLock))?;
     let epoch = status.epoch;
     Ok(Stamp { epoch, run })
 }
 
+/// What the station would answer.
+fn temporary(error: &str, refusal: Refusal) -> Problem {
+    Problem {
+        error: error.to_owned(),
+        message: refusal.to_string(),
+        retry: true,
+        ..Problem::default()
+    }
+}
+
 /// Refuses to send a key that could not be noted, for this reason `why`, unless the station would know a repeat.
 fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) -> Result<(), Error> {
-    let (station, retry) = if status.forgot_keys {
-        ("has lost some of its keys", false)
-    } else if status.season > 0 && submission.is_correction() {
+    let (station, retry) = if status.season > 0 && submission.is_correction() {
         (
-            "may have refused this correction in an earlier season",
+            "cannot tell whether this correction is from an earlier season",
             false,
         )
     } else if status.recovering {
@@ -498,7 +541,9 @@ fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) ->
     }))
 }
 
-/// Whether the refusal is final. A repeat of an input that came too late must keep its date.
-fn frees_key(error: &Error) -> bool {
-    matches!(error, Error::Refused(it) if !it.retry && it.error != "superseded")
+/// Whether the key's note must go: the refusal is final, or the note would pass for that of its first sending.
+/// A repeat of an input that came too late must keep its date.
+fn frees_key(error: &Error, delivery: &Delivery) -> bool {
+    let is_unsure = !delivery.noting.is_sure && delivery.submission().add.is_some();
+    matches!(error, Error::Refused(it) if (!it.retry || is_unsure && it.error == "busy") && it.error != "superseded")
 }

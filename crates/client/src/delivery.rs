@@ -49,6 +49,9 @@ pub(crate) struct Noting {
     /// Whether the key is random, so that no earlier process can have sent it.
     #[serde(skip)]
     pub is_new: bool,
+    /// Whether any earlier sending of its key would be known. If not, the station decides.
+    #[serde(default)]
+    pub is_sure: bool,
 }
 
 impl Delivery {
@@ -58,6 +61,7 @@ impl Delivery {
         let noting = Noting {
             is_due: submission.key.is_some(),
             is_new: submission.key.is_none(),
+            is_sure: submission.key.is_none(),
             ..Noting::default()
         };
         submission.key.get_or_insert_with(random);
@@ -147,6 +151,27 @@ impl Delivery {
     /// What to send, whenever there is no [`Self::receipt`] to ask with.
     pub fn submission(&self) -> &Submission {
         &self.submission
+    }
+
+    /// The same for a station that `has_lapse` in its status, which must hear that the key is new.
+    pub fn to_send(&self, has_lapse: bool) -> Submission {
+        let mut sent = self.submission.clone();
+        if has_lapse && self.noting.is_sure && !sent.has_place() && sent.date.is_none() {
+            sent.date = (self.resend.clone()).and_then(|it| it.date.map(Box::new));
+        }
+        sent
+    }
+
+    /// Its caller would know of any earlier sending of its key, and has told it.
+    pub fn vouched_for(mut self) -> Self {
+        self.noting.is_sure = true;
+        self
+    }
+
+    /// The station has said `undated`. Returns whether the key is known to be new, so that it can be sent again.
+    pub fn undated(&mut self) -> bool {
+        let now = self.resend.clone().filter(|_| self.noting.is_sure);
+        now.inspect(|it| self.may_have_been_sent(it)).is_some()
     }
 
     /// The input's key.

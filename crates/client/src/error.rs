@@ -1,7 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use quiet_mesh_core::Receipt;
+use quiet_mesh_core::{Receipt, Resend};
 use serde::{Deserialize, Serialize};
 
 /// The body of every response that is not a success.
@@ -23,6 +23,15 @@ pub struct Problem {
     /// With that: the tally with which the total's season ended, if the station knows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted: Option<u32>,
+    /// If a total does not allow for an addition or a correction: what the tally holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tally: Option<u32>,
+    /// With that: the [revision](crate::Total::revision) of a total that counts on from there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u32>,
+    /// If a key has no date and may have been counted: what to send it with if it is new.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resend: Option<Box<Resend>>,
 }
 
 /// Why a request has no answer.

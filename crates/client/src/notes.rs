@@ -6,12 +6,15 @@
 //! in its place says that the station took no earlier sending. Orders have lines under
 //! `FLEET/STATION/order/KEY-IN-HEX`, withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`, and a
 //! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
+//!
+//! `FLEET/STATION/sent/` has the epoch and the run of each date on which any key was noted. They show whether
+//! the notes have outlived a log, and so whether a key that they lack is new.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use quiet_mesh_core::{Receipt, Resend, StationId};
+use quiet_mesh_core::{Receipt, Resend, Stamp, StationId};
 use quiet_mesh_private::{create_private_folder, open_private};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,6 +32,20 @@ pub(crate) fn default_folder() -> Option<PathBuf> {
     let named = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty());
     let in_home = || Some(std::env::home_dir()?.join(".local/state"));
     Some((named.map(PathBuf::from).or_else(in_home))?.join("quiet-mesh"))
+}
+
+/// Notes that a key is sent now. Returns whether the notes have every key of theirs that the station may have lost.
+pub(crate) fn note_sending(folder: &Path, status: &Status) -> io::Result<bool> {
+    let note = Note::under("sent/", folder, status, "");
+    let mut dates = note.read::<Stamp>();
+    if let Some(run) = status.next_run.as_ref().map(|it| it.run) {
+        let epoch = status.epoch;
+        let now = Stamp { epoch, run };
+        if dates.last() != Some(&now) {
+            dates = note.append_if(&now, |_| true)?;
+        }
+    }
+    Ok((status.lapse).is_none_or(|lapse| dates.iter().any(|&it| lapse.has(it))))
 }
 
 /// The earliest sending in `lines` that the station may have taken, and whether it was noted first.

@@ -66,9 +66,12 @@ pub struct Status {
     /// No earlier run was the next while the station was last down. Earlier clients date a wait by it.
     #[serde(default)]
     pub down_from: Option<Run>,
-    /// Whether a run may have counted keys that the log lacks. A repeat of one with no date counts again.
+    /// Whether the log has lost keys within the last day, so that an input with no date may be refused as `undated`.
     #[serde(default)]
     pub forgot_keys: bool,
+    /// When such keys were sent. A rover that has yet to recover has one too, since it may turn out to lack some.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapse: Option<quiet_mesh_core::Lapse>,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
     /// The numbers that it knows no run to have had.
@@ -257,6 +260,9 @@ pub struct FieldValue {
     pub value: Option<u32>,
     /// The largest value that it holds.
     pub max: u32,
+    /// The [revision](crate::Total::revision) of a total that counts on from that value.
+    #[serde(default, skip_serializing_if = "crate::total::is_zero")]
+    pub revision: u32,
 }
 
 /// How far the run under way has come at one station. None of it is an outcome.

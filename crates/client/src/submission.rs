@@ -171,6 +171,7 @@ impl TryFrom<&Submission> for Input {
             receipt: submission.receipt.clone(),
             date: submission.date.clone(),
             first_date: submission.first_date,
+            revision: 0,
         })
     }
 }

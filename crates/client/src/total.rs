@@ -1,4 +1,4 @@
-//! A tally's running total, which is always safe to send again.
+//! A tally's running total, which can be sent any number of times.
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,10 @@ pub struct Total {
     /// sending would have the next season count a repeat.
     #[serde(default)]
     pub season: u32,
+    /// Once the season has had an addition or a correction: the tally's revision when the writer last took its
+    /// count from that. The status has both, and so does the refusal `tally-changed`. Keep it with the count too.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u32,
     /// The field's name. The default is `tally`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
@@ -29,6 +33,7 @@ impl Total {
         Total {
             total,
             season: 0,
+            revision: 0,
             field: None,
         }
     }
@@ -38,6 +43,11 @@ impl Total {
         Total { season, ..self }
     }
 
+    /// Names the revision.
+    pub fn revision(self, revision: u32) -> Self {
+        Total { revision, ..self }
+    }
+
     /// Names the field.
     pub fn field(mut self, field: impl Into<String>) -> Self {
         self.field = Some(field.into());
@@ -45,18 +55,18 @@ impl Total {
     }
 }
 
+pub(crate) fn is_zero(revision: &u32) -> bool {
+    *revision == 0
+}
+
 impl From<&Total> for Input {
-    fn from(
-        &Total {
-            total,
-            season,
-            ref field,
-        }: &Total,
-    ) -> Self {
-        Input::new(
-            field.as_deref().unwrap_or("tally"),
-            Change::Total { season, total },
-        )
+    fn from(it: &Total) -> Self {
+        let (season, total) = (it.season, it.total);
+        let field = it.field.as_deref().unwrap_or("tally");
+        Input {
+            revision: it.revision,
+            ..Input::new(field, Change::Total { season, total })
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::snapshot::{Bundle, Caveat, Entry, Proposal, Snapshot, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
 use crate::storage::log::keeper::{Keeper, Step};
-use crate::storage::log::{Log, refuse};
+use crate::storage::log::{Birth, Log, refuse};
 use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
 use crate::storage::snapshot_record::{self, Kept, Unwritten};
@@ -25,7 +25,7 @@ use crate::storage::store::{encode, load};
 use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
 use crate::{
-    Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, Sending, StationId, Store,
+    Decision, Fleet, Order, OrderRefusal, Outcome, Record, RowSize, Run, Sending, StationId, Store,
     StoreError, Time,
 };
 
@@ -159,6 +159,7 @@ impl Account {
                     Lineage::default(),
                     Log {
                         joined,
+                        birth: Birth(mix(salt, id.into()).max(1)),
                         ..Log::default()
                     },
                 )
@@ -285,7 +286,7 @@ impl Account {
             caveat,
             holds_command: false,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
-            makeup: 0,
+            makeup: keeper.makeup,
         };
         if let Some(Caveat::Behind(age)) = entry.caveat {
             entry.tell_idle_runs(fleet, age);
@@ -507,6 +508,7 @@ impl Account {
         Sight {
             run,
             row,
+            has_makeup: self.fleet.fence().is_none() || self.fleet.row_size() == RowSize::Full,
             after: proposal.after(),
             claim: proposal.claim(self.id),
             season: self.snapshot.season(),

@@ -97,6 +97,7 @@ pub use storage::log::Stamp;
 pub use storage::log::change::Change;
 pub use storage::log::dropped::Dropped;
 pub use storage::log::fate::{Fate, Inquiry, Tracked};
+pub use storage::log::forgotten::Lapse;
 pub use storage::log::input::{Ack, Input, Refusal};
 pub use storage::log::intake::Screened;
 pub use storage::log::receipt::{BadReceipt, InputNumber, Receipt};

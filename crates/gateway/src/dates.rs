@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use quiet_mesh_client::Status;
-use quiet_mesh_core::Receipt;
+use quiet_mesh_core::{Lapse, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -30,6 +30,9 @@ pub(crate) struct Dates {
     first_of_runs: Vec<Date>,
     latest: Option<Receipt>,
     started: Instant,
+    /// Whether the station told the time when it was last asked. One that is shut out takes nothing at any time.
+    pub is_current: bool,
+    pub lapse: Option<Lapse>,
 }
 
 impl Dates {
@@ -39,6 +42,8 @@ impl Dates {
             latest: first_of_runs.last().map(|it| it.date.clone()),
             first_of_runs,
             started: Instant::now(),
+            is_current: false,
+            lapse: None,
         })
     }
 
@@ -48,6 +53,7 @@ impl Dates {
     }
 
     pub fn note(&mut self, status: &Status, store: &Store) -> Result<()> {
+        (self.is_current, self.lapse) = (status.resend.is_some() || status.silent, status.lapse);
         let Some(mut date) = status.resend.as_ref().and_then(|it| it.date.clone()) else {
             return Ok(());
         };

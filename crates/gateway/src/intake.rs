@@ -17,8 +17,18 @@ const MAX_OPEN: usize = 10_000;
 #[derive(Default)]
 pub(crate) struct Origin {
     pub not_before: Receipt,
-    /// Whether it was retained, perhaps for another fleet, which has counted it.
-    pub may_be_foreign: bool,
+    pub retention: Retention,
+}
+
+/// Whether the broker retains a message, perhaps for another fleet, which has counted it.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Retention {
+    #[default]
+    None,
+    /// It has just been published, by its sender or by a bridge that has connected.
+    Published,
+    /// No sender has sent it now.
+    Replayed,
 }
 
 /// The messages that one write saves.
@@ -80,13 +90,18 @@ impl Batch {
             |error, why: &str, is_final| request.answer_with(refusal(error, why), is_final);
         // Urgent orders have room of their own.
         let reserve = request.queue().map_or(0, |it| usize::from(it.1) * MAX_OPEN);
+        let may_be_foreign = match origin.retention {
+            Retention::None => false,
+            Retention::Published => fleet.is_none(),
+            Retention::Replayed => true,
+        };
         let answer = match first {
             _ if fleet.as_ref().is_some_and(|it| *it != self.fleet) => {
                 refuse("other-fleet", "its `fleet` is not this gateway's", true)
             }
             Some(first) if first.body == request.body => {
-                let mended = first.mended_by(&request, self.now, self.reading);
-                match mended.filter(|_| !origin.may_be_foreign) {
+                let mended = first.mended_by(&request, (self.now, &self.process), self.reading);
+                match mended.filter(|_| !may_be_foreign) {
                     Some(mended) => {
                         self.push(mended);
                         return Ok(());
@@ -95,7 +110,7 @@ impl Batch {
                 }
             }
             // A correction may have been refused, and a replay is no word of its sender's.
-            _ if origin.may_be_foreign
+            _ if may_be_foreign
                 && (fleet.is_none() || request.is_correction())
                 && (since.is_none() || first.is_some()) =>
             {
@@ -132,20 +147,23 @@ impl Batch {
         // This process would have any key that was first sent after a date of its own.
         if since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process) {
             // An unproven clock's date is too early. A reading needs none if no other has come since.
-            let is_in_order = self.reading.is_some_and(|it| it.next_run > self.now.run)
-                && self.is_after_last_reading(&request, requests) != Some(false);
+            let is_last = self.is_after_last_reading(&request, requests) != Some(false);
+            let is_in_order = is_last && self.reading.is_some_and(|it| it.next_run > self.now.run);
             request.forget_sending_of(self.now, is_in_order.then_some(&self.date));
+            if is_last {
+                request.forget_date_if(&not_before);
+            }
         }
         let doubt = keys.doubt().filter(|_| may_be_repeat && since.is_none());
         let first_sent = since.or(doubt).unwrap_or(self.now);
-        request.arrive([first_sent, self.now], not_before, self.reading);
+        request.arrive([first_sent, self.now], self.reading);
         if since.is_none() && self.is_after_last_reading(&request, requests) == Some(true) {
             request.follow_readings();
         }
         request.heed_sender();
         match (since, doubt) {
             (Some(_), _) => request.resume(),
-            (None, Some(_)) => request.doubt(self.now),
+            (None, Some(_)) => request.doubt(self.now, self.reading),
             (None, None) => request.date_by_clock(self.reading),
         }
         requests.recall_refusal(&self.fleet, &mut request)?;

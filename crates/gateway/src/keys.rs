@@ -5,7 +5,8 @@
 //! log has that key, or says that it may have lost it. So each start compares the two.
 //!
 //! Invariant: a key that the store lacks was not sent by any gateway of this station before
-//! [`Coverage::known_until`]. That moves only while the comparison has held.
+//! [`Coverage::known_until`]. That moves only while the comparison has held. If it has not, the promise of a
+//! key ends when the station's does: after a day, or with its season.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,7 +16,7 @@ use anyhow::Result;
 use quiet_mesh_client::{Client, KeyPage, Status};
 use quiet_mesh_core::Stamp;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::request::{Kind, Request};
 use crate::store::Store;
@@ -31,7 +32,7 @@ struct Coverage {
     known_until: Stamp,
     /// The store has the keys that the log took before this.
     copied_until: Stamp,
-    /// Whether the log has lost keys that the store may lack. That is for good.
+    /// Whether the log has lost keys that the store may lack, and the station still guards against them.
     has_gap: bool,
     /// Whether this process has compared the two.
     #[serde(skip)]
@@ -106,11 +107,6 @@ impl Keys {
         (!coverage.is_whole()).then_some(coverage.known_until)
     }
 
-    /// Whether this process has compared the store with the log.
-    pub fn is_compared(&self) -> bool {
-        self.coverage().is_compared
-    }
-
     /// Whether the log may have keys to copy, now that the station has given the time as `now`.
     pub fn is_behind(&self, now: Option<Stamp>) -> bool {
         let coverage = *self.coverage();
@@ -142,6 +138,7 @@ impl Keys {
         if !coverage.has_gap && status.recovering && status.epoch != known.epoch {
             coverage.is_compared = false;
         }
+        coverage.has_gap &= status.recovering || status.forgot_keys || !coverage.is_compared;
         match now_by(status) {
             Some(now) if coverage.is_whole() && now.covers(known) && now != known => {
                 coverage.known_until = now;
@@ -179,14 +176,13 @@ impl Keys {
                     digests,
                     from,
                     until,
-                    is_whole,
+                    is_whole: is_whole || !status.forgot_keys,
                 }));
             }
         }
     }
 
-    /// Saves a `listing` in one write with the `changes` that follow from it.
-    pub fn copy(&self, listing: &Listing, changes: Vec<(String, Value)>) -> Result<()> {
+    pub fn copy(&self, listing: &Listing) -> Result<()> {
         let mut coverage = self.coverage();
         coverage.has_gap |= !coverage.is_compared && !listing.is_whole;
         (coverage.is_compared, coverage.copied_until) = (true, listing.until);
@@ -195,7 +191,7 @@ impl Keys {
         }
         let keys = (listing.digests.iter()).map(|it| (name(it), json!(listing.from)));
         let coverage = (COVERAGE.into(), json!(*coverage));
-        self.store.change(keys.chain(changes).chain([coverage]))
+        self.store.change(keys.chain([coverage]))
     }
 }
 
@@ -211,7 +207,7 @@ impl Keys {
             until,
             is_whole,
         };
-        keys.copy(&listing, Vec::new()).unwrap();
+        keys.copy(&listing).unwrap();
         keys
     }
 }

@@ -114,6 +114,7 @@ impl Gateway {
     fn status(&self) -> Result<Status> {
         let status = self.station.clone().with_timeout(HUNG).status();
         self.keys.note_try();
+        self.dates().is_current &= status.is_ok();
         self.heed(status?)
     }
 
@@ -121,6 +122,7 @@ impl Gateway {
     fn ask_the_time(&self) -> Result<()> {
         let status = self.station.clone().with_timeout(GLANCE).status();
         self.keys.note_try();
+        self.dates().is_current &= status.is_ok();
         status.map_or(Ok(()), |it| self.heed(it).map(drop))
     }
 

@@ -30,9 +30,8 @@ const SHUT_OUT: &str = "shut-out";
 
 pub(crate) const WITHDRAWN: &str = "withdrawn";
 
-/// The errors of an `unknown` that its sender can mend: with a date, or by repeating it at all.
+/// The error of an `unknown` that its sender can mend with a date.
 const UNDATED: &str = "undated";
-const UNCONFIRMED: &str = "unconfirmed";
 
 /// Such an answer is final only after this, so that a sender that repeats until then does mend it.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(12);
@@ -102,9 +101,15 @@ pub(crate) struct Request {
     /// Whether another state of the gateway may have sent it, and this one has not since.
     #[serde(skip)]
     is_loaded: bool,
-    /// Whether it comes from the store, which may be a backup.
+    /// Whether it is a correction whose message had no date.
+    #[serde(default)]
+    is_bare_correction: bool,
+    /// The station's clock when it came to this process, if it was in doubt.
     #[serde(skip)]
-    is_restored: bool,
+    arrival: Option<Reading>,
+    /// Whether it was refused as shut out, and is only tried again for a repeat.
+    #[serde(skip)]
+    was_shut_out: bool,
     /// Until it has been [heeded](Self::heed_sender).
     #[serde(skip)]
     first: First,
@@ -236,17 +241,14 @@ impl Request {
             asked_at: None,
             envelope,
             is_loaded: false,
-            is_restored: false,
+            is_bare_correction: false,
+            was_shut_out: false,
+            arrival: None,
         })
     }
 
-    /// Its key first came at `since`, and this message no earlier than `now`. It was published `not_before` a date.
-    pub fn arrive(
-        &mut self,
-        [since, now]: [Stamp; 2],
-        not_before: Receipt,
-        reading: Option<Reading>,
-    ) {
+    /// Its key first came at `since`, and this message no earlier than `now`.
+    pub fn arrive(&mut self, [since, now]: [Stamp; 2], reading: Option<Reading>) {
         self.since = Some(since);
         // A station waits for a date's epoch, and the whole queue with it.
         if let Some(date) = self
@@ -258,8 +260,9 @@ impl Request {
             **date = Receipt::unanswered(date.since().run);
         }
         if self.is_correction() {
-            let date = self.first.date.take().map_or(not_before, |it| *it);
-            (self.date, self.season_date) = (Some(date.since()), Some(date));
+            self.season_date = self.first.date.take().map(|it| *it);
+            self.date = self.season_date.as_ref().map(Receipt::since);
+            self.is_bare_correction = self.date.is_none();
         }
         let reading = reading.filter(|_| self.kind == Kind::Order);
         self.taken = reading.map(|it| (Timestamp::now(), it));
@@ -280,9 +283,25 @@ impl Request {
         }
     }
 
+    /// It is a reading whose date was the latest that its sender could have had. That dates it no better than its
+    /// place in the queue does, and much worse if the gateway has been held up since.
+    pub fn forget_date_if(&mut self, latest: &Receipt) {
+        if self.reading().is_some() && self.first.date.as_deref() == Some(latest) {
+            self.first = First::default();
+        }
+    }
+
+    /// The station takes undated keys after all, so only this gateway's own sendings are in doubt.
+    pub fn trust(&mut self) {
+        if let Some(arrival) = self.undated_at.take() {
+            (self.since, self.delivery, self.is_loaded) = (Some(arrival), None, true);
+            self.date_by_clock(self.arrival);
+        }
+    }
+
     /// It has no date, and came `now`. Its key may have been sent ever since its own `since`.
-    pub fn doubt(&mut self, now: Stamp) {
-        (self.undated_at, self.is_loaded) = (Some(now), true);
+    pub fn doubt(&mut self, now: Stamp, reading: Option<Reading>) {
+        (self.undated_at, self.arrival, self.is_loaded) = (Some(now), reading, true);
     }
 
     /// It is a reading that came after all of its field that are ahead of it, whatever the date that it carries.
@@ -299,14 +318,18 @@ impl Request {
     pub fn mended_by(
         &self,
         repeat: &Request,
-        now: Stamp,
+        (now, process): (Stamp, &str),
         reading: Option<Reading>,
     ) -> Option<Request> {
         let mut mended = self.clone();
         if let Some(arrival) = self.undated_at.filter(|_| repeat.is_dated(reading)) {
             // This gateway's own sendings came after its arrival.
             (mended.since, mended.undated_at, mended.delivery) = (Some(arrival), None, None);
-            mended.first.since = repeat.first.since;
+            // No other gateway has had a key that was first sent after a date of this process.
+            let is_own =
+                repeat.envelope.gateway.as_deref() == Some(process) && self.arrival.is_some();
+            mended.first.since = repeat.first.since.filter(|_| !is_own || self.amount() <= 0);
+            mended.date_by_clock(self.arrival.filter(|_| is_own));
             // Later readings have not waited for one that was sent.
             if self.reading().is_some() && (self.is_over || !self.is_unsent()) {
                 mended.first.date.clone_from(&repeat.first.date);
@@ -314,12 +337,15 @@ impl Request {
             mended.heed_sender();
         } else if self.kind == Kind::Total && self.is_over {
             mended.since = Some(now);
-        } else if self.news["error"] != UNCONFIRMED {
+        } else if self.is_over && self.news["error"] == SHUT_OUT {
+            // The id may have come back to this hardware.
+            mended.was_shut_out = true;
+        } else {
             return None;
         }
         (mended.news, mended.is_over) = (json!({"fate": "queued"}), false);
         (mended.edition, mended.asked_at) = (self.edition + 1, None);
-        (mended.is_loaded, mended.is_restored) = (true, false);
+        mended.is_loaded = true;
         Some(mended)
     }
 
@@ -394,24 +420,26 @@ impl Request {
         }
     }
 
-    /// Whether it is a correction from the store that a later state of that may have had refused.
-    pub fn may_have_been_refused(&self) -> bool {
-        self.is_restored
-            && self.is_correction()
-            && self.is_unsent()
-            && !self.is_over
-            && !self.is_lost()
+    /// Dates a correction that came with no date. A bridge may have held it since any season, so only the
+    /// first can take it. Returns false if the station has no clock yet.
+    pub fn date_if_bare(&mut self, status: &Status) -> bool {
+        if !self.is_bare_correction || self.season_date.is_some() {
+            return true;
+        }
+        self.season_date = match status.season {
+            0 => status.resend.clone().and_then(|it| it.date),
+            _ => Some(Receipt::unanswered(0)),
+        };
+        let first = sent(self.since.unwrap_or_default(), self.season_date.clone());
+        (self.delivery.iter_mut()).for_each(|it| it.may_have_been_sent(&first));
+        self.season_date.is_some()
     }
 
-    /// Whether it is a correction of an earlier `season`.
-    pub fn is_from_before(&self, season: u32) -> bool {
-        (self.season_date.as_ref().and_then(Receipt::season)).is_some_and(|it| it < season)
-    }
-
-    /// Whether the additions that wait `ahead` of it bring all that it takes.
-    pub fn is_covered_by<'a>(&self, ahead: impl Iterator<Item = &'a Request>) -> bool {
-        let is_open = |it: &&Request| it.field() == self.field() && !it.is_over;
-        ahead.filter(is_open).map(Request::amount).sum::<i64>() + self.amount() >= 0
+    /// Whether it is a correction that its tally, as the `status` has it, may not cover.
+    pub fn may_not_fit(&self, status: &Status) -> bool {
+        let tally = (status.input.iter()).find(|it| Some(&*it.field) == self.field());
+        let value = tally.and_then(|it| it.value).unwrap_or(0);
+        self.is_correction() && (status.recovering || i64::from(value) + self.amount() < 0)
     }
 
     pub fn total(&self) -> Option<&Total> {
@@ -419,43 +447,6 @@ impl Request {
             Body::Total(total) => Some(total),
             _ => None,
         }
-    }
-
-    /// Whether it is a total that the station may have had before.
-    pub fn is_total_again(&self) -> bool {
-        self.kind == Kind::Total && (self.is_restored || !self.is_unsent())
-    }
-
-    /// Whether sending such a total again would undo no correction that has followed it. None if the station
-    /// cannot tell yet. A correction needs a key, so the station's keys show whether there can have been one.
-    pub fn undoes_nothing(&self, station: &Client) -> Result<Option<bool>, Error> {
-        let (total, status) = (self.total().expect("it is a total"), station.status()?);
-        let tally = (status.input.iter()).find(|it| Some(&it.field) == total.field.as_ref());
-        let is_held = tally.is_none_or(|it| it.value >= Some(total.total));
-        if status.season != total.season || is_held && !status.recovering {
-            return Ok(Some(true));
-        }
-        let keys = station.keys_since(self.since.unwrap_or_default(), None)?;
-        Ok((keys.whole)
-            .map(|is_whole| is_whole && keys.digests.is_empty() && keys.before.is_none()))
-    }
-
-    /// Ends such a total, unless its sender repeats it.
-    pub fn ask_for_total(&mut self) {
-        let why = "the tally is below this total, and may have been corrected since: send your latest total again, if it still holds";
-        self.end_unless_repeated(UNCONFIRMED, why);
-    }
-
-    /// Ends it, unless its sender repeats it. One who was told of a refusal does not.
-    pub fn ask_for_repeat(&mut self) {
-        let why = "the station took other inputs while the gateway was off, and the gateway's state may be a backup: send this again, unless it has been refused";
-        self.end_unless_repeated(UNCONFIRMED, why);
-    }
-
-    fn end_unless_repeated(&mut self, error: &str, why: &str) {
-        (self.news["fate"], self.news["error"]) = ("unknown".into(), error.into());
-        (self.news["message"], self.is_over) = (why.into(), true);
-        self.asked_at = Some(Instant::now());
     }
 
     /// What it adds to a tally.
@@ -469,11 +460,9 @@ impl Request {
 
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
     pub fn load(&mut self) {
-        (self.is_loaded, self.is_restored) = (true, true);
+        self.is_loaded = true;
         // The process that asked for a repeat may have died before its sender heard that.
-        let has_asked = [UNCONFIRMED, UNDATED]
-            .iter()
-            .any(|it| self.news["error"] == *it);
+        let has_asked = self.undated_at.is_some() && self.news["error"] == UNDATED;
         self.asked_at = (self.is_over && has_asked).then(Instant::now);
     }
 
@@ -715,25 +704,19 @@ impl Request {
         Ok(Some(request))
     }
 
-    /// Sends it or asks after it, once. A correction that does not fit waits if its tally `may_grow`.
-    pub fn advance(
-        &mut self,
-        station: &Client,
-        wait: Duration,
-        may_grow: impl Fn() -> bool,
-    ) -> Result<(), Error> {
-        let is_unsent = self.is_unsent();
+    /// Sends it or asks after it, once.
+    pub fn advance(&mut self, station: &Client, wait: Duration) -> Result<(), Error> {
+        let (is_unsent, was_shut_out) = (self.is_unsent(), std::mem::take(&mut self.was_shut_out));
         let news = match self.body.clone() {
             Body::Input(_) => self.advance_input(station, wait),
             Body::Order(order) => self.advance_order(order, station, wait),
             Body::Total(total) => advance_total(&total, station, wait),
         };
         (self.news, self.is_over) = match news {
-            Err(Error::Refused(it)) if it.error == "underflow" && may_grow() => {
-                return Err(it.into());
-            }
             Err(Error::Refused(it))
-                if it.error == SHUT_OUT && (!is_unsent || self.may_have_been_sent()) =>
+                if it.error == SHUT_OUT
+                    && !was_shut_out
+                    && (!is_unsent || self.may_have_been_sent()) =>
             {
                 let mut news = refusal(
                     SHUT_OUT,
@@ -741,6 +724,14 @@ impl Request {
                 );
                 news["fate"] = "unknown".into();
                 (news, false)
+            }
+            Err(Error::Refused(it))
+                if it.error == "superseded"
+                    && self.is_bare_correction
+                    && self.season_date == Some(Receipt::unanswered(0)) =>
+            {
+                let why = "after the first season a correction needs the `date` that keys/date had before its first sending, or it could take from another season. Send it with that, under a new key";
+                (refusal(&it.error, why), true)
             }
             Err(Error::Refused(it)) if is_unsent && !it.retry && it.error != DAMAGED => {
                 (refusal(&it.error, &it.message), true)
@@ -751,8 +742,9 @@ impl Request {
         if receipt.is_some_and(|it| it.number.is_some()) || self.news["fate"] == "refused" {
             self.undated_at = None;
         } else if self.undated_at.is_some() && self.is_over && self.news["fate"] == "unknown" {
-            let why = "the rover and its gateway have lost keys, so an input with no date may be a repeat. Send it again with the `resend` that keys/date had before its first sending, or send a `total`";
-            self.end_unless_repeated(UNDATED, why);
+            let why = "the rover and its gateway have lost keys within the last day, so an input with no date may be a repeat. Send it again with the `resend` that keys/date had before its first sending, or send a `total`";
+            (self.news["error"], self.news["message"]) = (UNDATED.into(), why.into());
+            self.asked_at = Some(Instant::now());
         }
         Ok(())
     }

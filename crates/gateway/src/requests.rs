@@ -13,6 +13,7 @@ use quiet_mesh_client::{Error, Run, StationId, Status};
 use quiet_mesh_core::Receipt;
 use serde_json::{Value, json};
 
+use crate::clock::Reading;
 use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::view::Part;
@@ -58,22 +59,22 @@ fn lane(request: &Request) -> Kind {
     }
 }
 
-/// The places of the totals that two greater ones follow, with no correction between. The second is kept in
-/// case the greatest is refused.
+/// The places of the totals that two greater ones of their season and revision follow, with no other input
+/// between. The second is kept in case the greatest is refused.
 fn superseded_totals(open: &BTreeMap<u64, Request>) -> Vec<u64> {
     let (mut greatest, mut places) = (BTreeMap::<_, [u32; 2]>::new(), Vec::new());
     for request in open.values().rev().filter(|it| !it.is_over) {
-        if request.is_correction() {
-            greatest.retain(|&(field, _), _| field != request.field());
-        } else if let Some(total) = request.total() {
+        if let Some(total) = request.total() {
             let two = greatest
-                .entry((total.field.as_deref(), total.season))
+                .entry((total.field.as_deref(), total.season, total.revision))
                 .or_default();
             match total.total < two[0] {
                 true => places.push(request.place),
                 false => two[0] = total.total,
             }
             two.sort_unstable();
+        } else if request.kind == Kind::Input {
+            greatest.retain(|&(field, ..), _| field != request.field());
         }
     }
     places
@@ -137,7 +138,13 @@ impl Requests {
 
     /// The request that first came with the same key.
     pub fn first(&self, request: &Request) -> Result<Option<Request>> {
-        self.find(request.kind, &request.key)
+        // One that is open has what only this process knows of it.
+        let with_memory = |saved: Request| {
+            let open = self.lock().get(&saved.place).cloned();
+            open.filter(|it| (it.kind, &it.key) == (saved.kind, &saved.key))
+                .unwrap_or(saved)
+        };
+        Ok(self.find(request.kind, &request.key)?.map(with_memory))
     }
 
     pub fn find(&self, kind: Kind, key: &str) -> Result<Option<Request>> {
@@ -213,34 +220,15 @@ impl Requests {
         Ok(())
     }
 
-    /// Copies the station's new keys. At a start they also show whether a later state of the store may have
-    /// had a correction refused, which the inputs since would now let through.
+    /// Copies the station's new keys, but for those of its own requests.
     fn compare_keys(&self, gateway: &Gateway, status: &Status) -> Result<()> {
         let Some(mut listing) = gateway.keys.list(&gateway.station, status)? else {
             return Ok(());
         };
-        let is_first = !gateway.keys.is_compared();
-        let (mut open, mut ended) = (self.lock(), Vec::new());
-        for request in open.values().filter(|it| it.kind == Kind::Input) {
-            // What is left once those ahead of it are removed has overtaken it.
-            let was_taken = listing.digests.remove(&request.digest());
-            if is_first
-                && request.may_have_been_refused()
-                && !was_taken
-                // No input makes room for a correction of a closed season.
-                && !request.is_from_before(status.season)
-                && !listing.digests.is_empty()
-                && !request.is_covered_by(open.range(..request.place).map(|it| it.1))
-            {
-                let mut request = request.clone();
-                request.ask_for_repeat();
-                ended.push(request);
-            }
+        for request in self.lock().values().filter(|it| it.kind == Kind::Input) {
+            listing.digests.remove(&request.digest());
         }
-        let changes = ended.iter().map(|it| (name("open", it), json!(it)));
-        gateway.keys.copy(&listing, changes.collect())?;
-        open.extend(ended.into_iter().map(|it| (it.place, it)));
-        Ok(())
+        gateway.keys.copy(&listing)
     }
 
     /// Whether it is a lost reading, and so is a later one of its field. The station may be unable to put
@@ -302,23 +290,26 @@ impl Requests {
                 let now = gateway.status()?.resend.and_then(|it| it.date);
                 request.follow(self.lock().range(..place).map(|it| it.1), now);
             }
-            if must_wait || request.may_have_been_refused() && !gateway.keys.is_compared() {
-                held_up.extend((!must_wait).then_some(kind));
+            if must_wait {
                 changed.extend((request != saved).then_some(request));
                 continue;
             }
-            if request.is_total_again() {
-                match request.undoes_nothing(&gateway.station)? {
-                    Some(true) => {}
-                    Some(false) => {
-                        request.ask_for_total();
-                        changed.push(request);
-                        continue;
-                    }
-                    None => {
-                        held_up.extend(was_unsent.then_some(kind));
-                        continue;
-                    }
+            if gateway.keys.doubt().is_none() {
+                request.trust();
+            }
+            // A refusal is for good, so a correction waits for any addition that may be about to be called lost.
+            if was_unsent && request.is_correction() && !request.is_lost() {
+                self.save(&mut changed)?;
+                let status = gateway.status()?;
+                let next_run = Reading::of(&status).map_or(Run::MAX, |it| it.next_run);
+                let may_grow = self
+                    .lock()
+                    .range(..place)
+                    .any(|it| it.1.is_overdue(next_run));
+                if !request.date_if_bare(&status) || may_grow && request.may_not_fit(&status) {
+                    held_up.push(kind);
+                    changed.extend((request != saved).then_some(request));
+                    continue;
                 }
             }
             if self.yields(&request) {
@@ -349,17 +340,9 @@ impl Requests {
             if was_unsent && request.reading().is_some() || changed.len() >= BATCH {
                 self.save(&mut changed)?;
             }
-            let may_grow = || {
-                let next_run = station.now(true).map_or(Run::MAX, |it| it.run);
-                self.lock()
-                    .range(..place)
-                    .any(|it| it.1.is_overdue(next_run))
-            };
             let waits = request.is_stranded() || !has_waited.contains(&kind);
             let wait = if waits { MOMENT } else { Duration::ZERO };
-            let error = in_doubt
-                .and_then(|_| request.advance(station, wait, may_grow))
-                .err();
+            let error = in_doubt.and_then(|_| request.advance(station, wait)).err();
             if request.is_stranded() && error.is_none() {
                 changed.extend((request != saved).then_some(request));
                 continue;

@@ -371,6 +371,8 @@ impl Builder<'_> {
         Logged {
             earliest: None,
             season: None,
+            revision: 0,
+            key_since: None,
             number,
             key,
             field: (self.log.fields.get(field)).map_or(String::new(), |it| it.name.clone()),

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use quiet_mesh_client::{
     Ack, Client, Delivery, Error, Fate, Receipt, RecordFate, Run, StationId, Submission, Total,
     TotalFate, TotalReport,
@@ -23,12 +23,15 @@ use super::{
 pub struct Submit {
     /// The station's folder
     folder: PathBuf,
-    /// Raise a tally to all that its only writer has counted in the season. It is always safe to repeat
+    /// Raise a tally to all that its only writer has counted in the season. A repeat changes nothing
     #[arg(long, value_name = "COUNT", allow_negative_numbers = true, conflicts_with_all = ["key", "receipt"])]
     total: Option<u32>,
     /// The season that the total is of [default: 0, the first]
     #[arg(long, value_name = "N", conflicts_with_all = ["add", "set", "clear"])]
     season: Option<u32>,
+    /// After an addition or a correction: the revision of the tally that the total counts on from, as a refusal gives it
+    #[arg(long, value_name = "N", requires = "total", conflicts_with_all = ["add", "set", "clear", "record"])]
+    revision: Option<u32>,
     /// Add to a tally. A negative amount corrects it
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
     add: Option<i64>,
@@ -148,6 +151,7 @@ impl Submit {
         let total = Total {
             total,
             season: self.season.unwrap_or(0),
+            revision: self.revision.unwrap_or(0),
             field: self.field,
         };
         let (client, status) = connect_within(&self.folder, offering)?;
@@ -285,6 +289,14 @@ fn is_shut_out(error: &anyhow::Error) -> bool {
 fn advise(error: anyhow::Error, standing: &str, delivery: &Delivery) -> anyhow::Error {
     let options = options(delivery);
     match error.downcast_ref() {
+        Some(Error::Refused(problem))
+            if let Some(date) = problem.resend.as_ref().and_then(|it| it.date.as_ref()) =>
+        {
+            let key = key_option(delivery.key());
+            anyhow!(
+                "refused: the station has lost keys within the last day, and this machine's notes cannot show that this one is new. If it is, offer it with {key} --receipt {date}"
+            )
+        }
         Some(Error::Refused(problem)) if !problem.retry => error.context("refused"),
         _ => error.context(format!(
             "{standing}, but safe to offer again with {options}"

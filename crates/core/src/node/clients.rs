@@ -3,10 +3,11 @@
 use alloc::vec::Vec;
 
 use super::{Event, Node};
+use crate::algorithms::{places, rearranged};
 use crate::storage::log::keeper::Step;
 use crate::{
-    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Receipt,
-    Refusal, Resend, Run, Screened, Sending, Store, StoreError, Time, Write,
+    Decision, Fate, Input, Inquiry, Lapse, MAX_FIELDS, Order, OrderFate, OrderId, OrderRefusal,
+    Outcome, Receipt, Refusal, Resend, Run, Screened, Sending, Store, StoreError, Time, Write,
 };
 
 impl Node {
@@ -58,9 +59,21 @@ impl Node {
         self.account.saver.keeper.standing.salt()
     }
 
-    /// Whether a row may have a key that the log lacks, so that only a date tells a repeat from a new one.
+    /// The [revision](Input::revision) of each of the fleet's fields.
+    pub fn revisions(&self) -> [u32; MAX_FIELDS] {
+        let log = &self.account.saver.keeper.log;
+        rearranged(&log.revisions.0, &places(&log.fields, self.fleet.fields()))
+    }
+
+    /// Whether the row may have a key of the last day that the log lacks, so that only a date tells a repeat
+    /// from a new one.
     pub fn has_forgotten_keys(&self) -> bool {
-        self.account.saver.keeper.log.watermark.is_some()
+        self.account.saver.keeper.log.forgotten.is_some()
+    }
+
+    /// When such a key was sent, or may turn out to have been.
+    pub fn lapse(&self) -> Option<Lapse> {
+        (self.account.saver.keeper).lapse(self.now.and_then(Time::run))
     }
 
     /// No earlier run was the next since the station lost its clock, if it has, or else while it was down

@@ -79,11 +79,19 @@ impl Lineage {
     /// Whether a start takes the `own` copy of the log, from beside the identity, over the one that is
     /// `stored`. It does if that has held a newer snapshot, which no wrong clock can fake, or is no earlier.
     /// A copy with no input and no snapshot is the earliest.
+    ///
+    /// The versions of two different logs say nothing of each other. It is the store that gets put back, so it
+    /// then needs a snapshot to show that it is the later.
     pub fn prefers(own: &(Lineage, Log), stored: &(Lineage, Log)) -> bool {
-        let rank = |(it, log): &(Lineage, Log)| {
-            (log.len > 0 || it.newest_snapshot.is_some(), it.version())
-        };
-        own.0.newest_snapshot > stored.0.newest_snapshot || rank(own) >= rank(stored)
+        let is_used = |(it, log): &(Lineage, Log)| log.len > 0 || it.newest_snapshot.is_some();
+        let [own_snapshot, stored_snapshot] = [own, stored].map(|it| it.0.newest_snapshot);
+        if own_snapshot > stored_snapshot || is_used(own) != is_used(stored) {
+            is_used(own)
+        } else if own.1.birth == stored.1.birth {
+            own.0.version() >= stored.0.version()
+        } else {
+            own_snapshot.is_none() || own_snapshot == stored_snapshot
+        }
     }
 
     /// Takes the run of the keys at a start, unless the last write was on a clock beyond them. New keys

@@ -64,6 +64,8 @@ pub enum Record {
     /// A run that has counted an input which the log lacks, as a client's receipt has proven. It goes by the
     /// hash of the input's number, and by that of its key.
     Proof(u64),
+    /// How the log has refused an input for good, by the hash of its key.
+    Refusal(u64),
     /// The head of the log. It is the last record of every write.
     Log,
 }
@@ -94,13 +96,15 @@ impl Record {
             Record::Key(hash) => (25, hash),
             Record::Endorsed => (27, 0),
             Record::Proof(hash) => (48, hash),
+            Record::Refusal(hash) => (49, hash),
         }
     }
 
     /// The record that has this [`key`](Self::key).
     pub fn from_key(key: (u8, u64)) -> Option<Self> {
         use Record::*;
-        let numbered = [Outcome, Learned, Held, Input, Session, Key, Proof].map(|kind| kind(key.1));
+        let numbered =
+            [Outcome, Learned, Held, Input, Session, Key, Proof, Refusal].map(|kind| kind(key.1));
         let single = [
             Head,
             Snapshot,
@@ -131,6 +135,7 @@ impl Record {
                 | Record::OrderLog
                 | Record::Input(_)
                 | Record::Session(_)
+                | Record::Refusal(_)
                 | Record::Replica
         )
     }

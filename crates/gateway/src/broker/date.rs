@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Receipt, Run, Stamp};
+use quiet_mesh_core::{Lapse, Receipt, Run, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -40,10 +40,15 @@ struct Date {
     fleet: String,
     /// What a message that is first sent now carries whenever it is sent again.
     resend: Resend,
+    /// Whether its station was silent, so that `resend` may be too early.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    stale: bool,
     /// Whether an input with a new key and no date may end `unknown`.
     needs_dates: bool,
-    /// Earlier runs, each with its age in seconds, and the same with whole dates.
-    ages: Vec<(Run, u64)>,
+    /// With that, when the keys were sent that the station may lack.
+    #[serde(default)]
+    lapse: Option<Lapse>,
+    /// Earlier dates, each with its age in seconds.
     dates: Vec<(Receipt, u64)>,
     /// How many its process, the `gateway` of `resend`, had published before.
     number: u64,
@@ -224,7 +229,11 @@ impl<'a> Session<'a> {
     }
 
     /// Publishes the date if it has changed or is asked for, or if the last has not come back.
+    ///
+    /// A station that is silent may have gone on, and a date that is too early can leave an input `unknown`.
+    /// So senders that ask then get none, and keep their inputs. Those that only test the queue are `stale`.
     pub(super) fn publish_date(&mut self) -> Result<()> {
+        let stale = !self.gateway.dates().is_current;
         let (date, requests) = (self.date(), &self.gateway.requests);
         let resend = Resend {
             fleet: self.fleet_id.clone(),
@@ -237,7 +246,8 @@ impl<'a> Session<'a> {
         let dating = &mut self.dating;
         let news = Some((resend.clone(), requests.taken(), dating.heard.since()));
         let is_late = !dating.away.is_empty() && dating.published_at.elapsed() > PAUSE;
-        if !(std::mem::take(&mut dating.is_due) || is_late || dating.last != news) {
+        let is_asked = !stale && std::mem::take(&mut dating.is_due);
+        if !(is_asked || is_late || dating.last != news) {
             return Ok(());
         }
         if dating.is_dropped() {
@@ -251,14 +261,13 @@ impl<'a> Session<'a> {
         let view = self.gateway.view();
         let tenure = (view.status.as_ref()).and_then(|it| Some(it.last_commit.as_ref()?.epoch));
         drop(view);
+        let needs_dates = self.gateway.keys.doubt().is_some();
         let date = Date {
             fleet: self.fleet_id.clone(),
             resend,
-            needs_dates: self.gateway.keys.doubt().is_some(),
-            ages: dates
-                .iter()
-                .map(|(it, age)| (it.since().run, *age))
-                .collect(),
+            stale,
+            needs_dates,
+            lapse: self.gateway.dates().lapse.filter(|_| needs_dates),
             dates,
             number,
             taken: requests.taken(),

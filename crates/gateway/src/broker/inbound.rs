@@ -9,7 +9,7 @@ use quiet_mesh_client::Timestamp;
 use super::{Session, date};
 use crate::clock::Reading;
 use crate::inbox::to_clear;
-use crate::intake::{Batch, Origin};
+use crate::intake::{Batch, Origin, Retention};
 use crate::loss::Loss;
 use crate::message::{asks_for_date, is_sender};
 use crate::request::{Answer, Kind};
@@ -87,7 +87,11 @@ impl Session<'_> {
             || (message.is_retained || is_old) && store.get::<bool>(&name)?.is_some();
         let origin = Origin {
             not_before: self.dating.heard.clone(),
-            may_be_foreign: is_replayed,
+            retention: match (is_replayed, message.is_retained) {
+                (true, _) => Retention::Replayed,
+                (false, true) => Retention::Published,
+                (false, false) => Retention::None,
+            },
         };
         let (requests, keys) = (&self.gateway.requests, &self.gateway.keys);
         let refused = batch.retained;

@@ -35,7 +35,12 @@ pub(super) struct Client {
 
 impl Client {
     pub fn new(offer: Offer, manner: Option<Manner>) -> Self {
-        let delivery = |manner| (Delivery::new(Submission::from(&offer.input)), manner);
+        let delivery = |manner| {
+            (
+                Delivery::new(Submission::from(&offer.input)).vouched_for(),
+                manner,
+            )
+        };
         Client {
             delivery: manner.map(delivery),
             offer,
@@ -58,12 +63,15 @@ impl Client {
         }
         let NodeStatus { time, epoch, .. } = host.node.status();
         let next_run = time.map(|now| now.next_run());
+        let lapse = host.node.lapse();
         let input = match (&mut self.delivery, next_run) {
-            (None, _) => self.offer.input.clone(),
+            (None, _) => (self.offer.input.clone()).with_new_key(lapse.and(host.node.resend())),
             (Some((delivery, _)), Some(run)) => {
                 delivery.sending(Stamp { epoch, run });
                 delivery.date(host.node.resend());
-                delivery.submission().try_into().expect("it is whole")
+                (&delivery.to_send(lapse.is_some()))
+                    .try_into()
+                    .expect("it is whole")
             }
             (Some(_), None) => return,
         };
@@ -110,6 +118,7 @@ impl Client {
                 return delivery.unanswered(sent_before);
             }
             (Err(Refusal::Unsettled), Some((delivery, _))) => delivery.unsettled(),
+            (Err(Refusal::Undated), Some((delivery, _))) => return assert!(delivery.undated()),
             (Err(refusal), _) if refusal.is_temporary() => return,
             // An earlier try may be on the disk, so it stays unanswered.
             (Err(Refusal::Underflow { .. }), None) if self.first_run.is_none() => {}

@@ -66,7 +66,7 @@ impl<D: Drive> World<D> {
             follows: earlier.map(|it| it.0.digit).collect(),
         };
         self.errands.push(Errand {
-            delivery: Delivery::new(Submission::from(&story.input())),
+            delivery: Delivery::new(Submission::from(&story.input())).vouched_for(),
             kept: Vec::new(),
             is_refused: false,
             request: None,
@@ -83,6 +83,7 @@ impl<D: Drive> World<D> {
         };
         let epoch = self.machine(machine).1.node.status().epoch;
         let resend = self.machine(machine).1.node.resend();
+        let has_lapse = self.machine(machine).1.node.lapse().is_some();
         let (errand, mut input) = (&mut self.errands[mark], self.stories[mark].input());
         errand.give_up_waiting();
         if let Visit::Resume(age) = visit
@@ -103,7 +104,9 @@ impl<D: Drive> World<D> {
             let (delivery, run) = (&mut errand.delivery, next_run);
             delivery.sending(Stamp { epoch, run });
             delivery.date(resend);
-            input = delivery.submission().try_into().expect("it is whole");
+            input = (&delivery.to_send(has_lapse))
+                .try_into()
+                .expect("it is whole");
             match next_run == self.sim.time().next_run() {
                 true => self.role(machine),
                 false => "a wrong clock",
@@ -158,6 +161,7 @@ impl<D: Drive> World<D> {
                 errand.delivery.acknowledged(ack);
             }
             (_, Err(Refusal::Unsettled)) => errand.delivery.unsettled(),
+            (_, Err(Refusal::Undated)) if errand.delivery.undated() => {}
             (_, Err(refusal)) if refusal.is_temporary() => {}
             (_, Err(refusal)) => {
                 errand.is_refused = true;

@@ -141,7 +141,8 @@ impl Turns {
             amount,
             first_run: self.next_run,
         };
-        let input = Input::add(amount).key(taken.key());
+        let resend = self.stations[place].node.resend();
+        let input = Input::add(amount).key(taken.key()).with_new_key(resend);
         self.stations[place].submit(0, &input);
         let receipt = self.last_receipt(place);
         self.receipts.insert(taken.key(), receipt);

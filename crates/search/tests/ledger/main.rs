@@ -4,6 +4,7 @@ mod attempts;
 mod histories;
 mod late_wipes;
 mod limits;
+mod mixed;
 mod orders;
 mod replacements;
 mod resends;
@@ -14,6 +15,7 @@ mod timing;
 mod totals;
 mod two_logs;
 mod unanswered;
+mod undated;
 mod wrong_clocks;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -104,7 +106,15 @@ impl Fleet {
         decision.unwrap().result["season_sum"].as_u64().unwrap()
     }
 
+    /// As a client does that would know of any earlier sending which `input` does not tell of.
     fn offer(&mut self, input: Input) -> Result<Ack, Refusal> {
+        let node = &self.0[X].node;
+        let is_first = input.unanswered.or(input.replaces).is_none();
+        let resend = node.lapse().and(node.resend()).filter(|_| is_first);
+        self.offer_as_it_is(input.with_new_key(resend))
+    }
+
+    fn offer_as_it_is(&mut self, input: Input) -> Result<Ack, Refusal> {
         assert!(self.0.submit(X, 0, &input));
         let answer = self.0.take_events().into_iter().find_map(|it| match it {
             (X, Event::Answer { answer, .. }) => Some(answer),

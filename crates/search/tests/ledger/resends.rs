@@ -46,18 +46,18 @@ fn a_correction_that_got_busy_is_taken_later_only_in_its_season() {
 }
 
 #[test]
-fn a_correction_waits_for_a_new_season_only_if_inputs_that_go_on_cover_it() {
+fn a_correction_is_taken_before_a_season_s_first_commit_only_if_inputs_that_go_on_cover_it() {
     let mut fleet = Fleet::new();
     fleet.new_season();
     fleet.miss_a_run();
     let mut late = delivery(by(-36));
     assert_eq!(fleet.send(&mut late), Err(Refusal::SeasonClosed));
     fleet.add(40);
-    let mut correction = delivery(by(-36));
-    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
-    fleet.play(1);
+    fleet.offer(by(-36).key("covered")).unwrap();
+    let second = fleet.offer(by(-36).key("second"));
+    assert_eq!(second, Err(Refusal::SeasonClosed));
+    assert_eq!(fleet.play(1), 4);
     assert_eq!(fleet.send(&mut late), Err(Refusal::SeasonClosed));
-    assert_eq!(fleet.send(&mut correction), Ok(()));
     assert_eq!(fleet.play(1), 4);
 }
 
@@ -256,14 +256,18 @@ fn a_resend_that_counts_before_its_wrong_date_is_not_taken_again_after_that() {
 
 #[test]
 fn a_rover_that_starts_in_a_new_season_takes_a_correction_of_what_it_has_added_since() {
-    for (amount, answer, sum) in [(30, Ok(()), 10), (60, Err(Refusal::SeasonClosed), 40)] {
+    let (taken, refused) = (
+        [Ok(()), Ok(())],
+        [Err(Refusal::Busy), Err(Refusal::SeasonClosed)],
+    );
+    for (amount, answers, sum) in [(30, taken, 10), (60, refused, 40)] {
         let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-amount)));
         fleet.new_season();
         fleet.restart(X);
         fleet.add(40);
-        assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
-        fleet.play(2);
-        assert_eq!((fleet.send(&mut correction), fleet.play(1)), (answer, sum));
+        for answer in answers {
+            assert_eq!((fleet.send(&mut correction), fleet.play(2)), (answer, sum));
+        }
     }
 }
 
@@ -319,10 +323,11 @@ fn an_input_that_the_old_season_may_have_counted_covers_no_correction() {
     assert_eq!(fleet.0.outcome(X, 1).unwrap().unwrap().decision, None);
     fleet.new_season();
     fleet.play(1);
-    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+    fleet.send(&mut correction).unwrap();
     fleet.add(40);
     fleet.cut_off(false);
-    fleet.play(2);
+    assert_eq!(fleet.play(2), 40);
+    fleet.hear_of_loss(&mut correction);
     assert_eq!(fleet.send(&mut correction), Err(Refusal::SeasonClosed));
 }
 
@@ -378,7 +383,7 @@ fn an_input_that_was_only_entered_out_of_reach_covers_a_correction() {
     fleet.play(2);
     fleet.new_season();
     fleet.play(1);
-    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+    fleet.send(&mut correction).unwrap();
     fleet.cut_off(false);
     fleet.play(2);
     let kept = correction.resume_with().unwrap().to_string();

@@ -23,14 +23,14 @@ fn a_rover_is_counted_in_its_first_run_of_a_season_unless_it_has_missed_its_last
 }
 
 #[test]
-fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
+fn a_correction_is_checked_against_the_new_season_before_its_first_commit_too() {
     let mut fleet = Fleet::new();
     fleet.new_season();
     fleet.add(30);
     assert_eq!(fleet.offer(by(-40)), Err(Refusal::SeasonClosed));
-    assert_eq!(fleet.offer(by(-30)), Err(Refusal::Busy));
-    assert_eq!(fleet.play(2), 30);
-    let (field, total) = ("tally".into(), 30);
+    fleet.add(-10);
+    assert_eq!(fleet.play(1), 20);
+    let (field, total) = ("tally".into(), 20);
     assert_eq!(
         fleet.offer(by(-40)),
         Err(Refusal::Underflow { field, total })

@@ -6,14 +6,42 @@ use rand::{Rng, SeedableRng};
 
 use crate::*;
 
+/// A total that goes on from this `revision` of the tally.
+pub(crate) fn total_of(season: u32, total: u32, revision: u32) -> Input {
+    Input {
+        revision,
+        ..Input::new("tally", Change::Total { season, total })
+    }
+}
+
 impl Fleet {
+    /// With X counted at 100, by a total.
+    fn with_a_total() -> Self {
+        let mut fleet = Fleet::unplayed();
+        fleet.send_total(0, 100).unwrap();
+        assert_eq!(fleet.play(1), 100);
+        fleet
+    }
+
+    pub(crate) fn offer_total(&mut self, total: &Input) -> Result<TotalReport, Refusal> {
+        self.offer(total.clone())?;
+        self.0[X].node.inquiry(None).total(total)
+    }
+
     fn send_total(&mut self, season: u32, total: u32) -> Result<TotalReport, Refusal> {
-        self.offer(Input::new("tally", Change::Total { season, total }))?;
-        self.report_total(season, total)
+        self.offer_total(&total_of(season, total, 0))
     }
 
     fn report_total(&self, season: u32, total: u32) -> Result<TotalReport, Refusal> {
-        self.0[X].node.inquiry(None).total("tally", season, total)
+        (self.0[X].node.inquiry(None)).total(&total_of(season, total, 0))
+    }
+
+    /// What the refusal of a total with no revision says: the tally, and its revision.
+    fn refuse_total(&mut self, season: u32, total: u32) -> (u32, u32) {
+        match self.send_total(season, total) {
+            Err(Refusal::TallyChanged { tally, revision }) => (tally, revision),
+            answer => panic!("it gets {answer:?}"),
+        }
     }
 }
 
@@ -27,7 +55,7 @@ fn closed(counted: u32) -> Result<TotalReport, Refusal> {
 
 #[test]
 fn a_total_counts_once_however_often_and_late_it_comes() {
-    let mut fleet = Fleet::new();
+    let mut fleet = Fleet::with_a_total();
     for total in [130, 120, 130, 90] {
         assert_eq!(fleet.send_total(0, total).unwrap().tally, 130);
     }
@@ -44,7 +72,10 @@ fn a_total_counts_once_however_often_and_late_it_comes() {
 fn replaced_hardware_that_returns_lists_a_greater_total_until_that_comes_again() {
     let total = |total| Input::new("tally", Change::Total { season: 0, total });
     for (at_replacement, listed) in [(120, vec![total(150).change]), (170, vec![])] {
-        let (mut fleet, _, original) = Fleet::replaced_after(&total(150));
+        let mut fleet = Fleet::with_a_total();
+        fleet.offer(total(150)).unwrap();
+        let original = fleet.swap_hardware();
+        fleet.play(2);
         fleet.offer(total(at_replacement)).unwrap();
         fleet.play(1);
         fleet.take_back(&original);
@@ -59,7 +90,7 @@ fn replaced_hardware_that_returns_lists_a_greater_total_until_that_comes_again()
 
 #[test]
 fn a_total_that_its_season_missed_is_listed_and_the_next_season_has_none_of_it() {
-    let mut fleet = Fleet::new();
+    let mut fleet = Fleet::with_a_total();
     fleet.cut_off(true);
     for total in [120, 150, 90] {
         fleet.send_total(0, total).unwrap();
@@ -78,19 +109,127 @@ fn a_total_that_its_season_missed_is_listed_and_the_next_season_has_none_of_it()
 }
 
 #[test]
-#[should_panic(expected = "the total hides it")]
-fn known_issue_a_total_that_is_counted_from_0_keeps_an_addition_of_the_last_season() {
+fn a_total_that_is_counted_from_0_hides_no_addition_of_the_last_season() {
     let mut fleet = Fleet::new();
     fleet.add(5);
     fleet.new_season();
+    assert_eq!(fleet.send_total(1, 7), Err(Refusal::AwaitsSeason(1)));
     assert_eq!(fleet.play(3), 5);
-    fleet.send_total(1, 7).unwrap();
-    assert_eq!(fleet.play(1), 12, "the total hides it");
+    let (tally, revision) = fleet.refuse_total(1, 7);
+    fleet
+        .offer_total(&total_of(1, tally + 7, revision))
+        .unwrap();
+    assert_eq!(fleet.play(1), 12);
+    fleet.new_season();
+    fleet.send_total(2, 3).unwrap();
+    assert_eq!(fleet.play(1), 3);
+}
+
+#[test]
+fn a_late_total_undoes_no_correction_though_the_log_is_lost() {
+    let mut fleet = Fleet::with_a_total();
+    fleet.send_total(0, 1000).unwrap();
+    fleet.add(-900);
+    assert_eq!(fleet.refuse_total(0, 1000).0, 100);
+    assert_eq!(fleet.play(1), 100);
+    fleet.wipe(Lost);
+    fleet.send_total(0, 1000).unwrap();
+    assert_eq!(fleet.play(2), 100);
+    let (tally, revision) = fleet.refuse_total(0, 1000);
+    fleet
+        .offer_total(&total_of(0, tally + 50, revision))
+        .unwrap();
+    assert_eq!((fleet.play(1), fleet.dropped()), (150, vec![]));
+}
+
+#[test]
+fn a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it() {
+    for (total, answer, sum) in [
+        (1000, Ok(()), 100),
+        (1200, Err(Refusal::Overtaken), 1200),
+        (150, Err(Refusal::Overtaken), 1000),
+    ] {
+        let (mut fleet, correction) = (Fleet::with_a_total(), by(-900).key("k"));
+        fleet.send_total(0, 1000).unwrap();
+        fleet.play(1);
+        let receipt = fleet.offer(correction.clone()).unwrap().receipt;
+        fleet.wipe(Lost);
+        fleet.play(1);
+        fleet.send_total(0, total).unwrap();
+        fleet.play(1);
+        assert!(fleet.is_lost(&receipt));
+        let resent = fleet.offer(again(correction, &receipt)).map(drop);
+        assert_eq!((resent, fleet.play(1)), (answer, sum));
+    }
+}
+
+#[test]
+fn nor_does_one_that_replaced_hardware_has_dropped() {
+    let mut fleet = Fleet::with_a_total();
+    fleet.send_total(0, 1000).unwrap();
+    fleet.add(-900);
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    fleet.send_total(0, 1200).unwrap();
+    fleet.play(1);
+    fleet.take_back(&original);
+    assert_eq!(
+        (fleet.play(3), fleet.dropped()),
+        (1200, vec![Change::Subtract(900)])
+    );
+    fleet.resend_dropped();
+    assert_eq!(fleet.play(1), 1200);
+}
+
+#[test]
+fn a_season_s_first_total_can_be_corrected_before_its_first_commit() {
+    let mut fleet = Fleet::with_a_total();
+    fleet.new_season();
+    fleet.send_total(1, 1000).unwrap();
+    fleet.add(-900);
+    assert_eq!(fleet.play(1), 100);
+    assert_eq!(fleet.refuse_total(1, 1000).0, 100);
+}
+
+#[test]
+fn a_closed_season_says_what_it_counted_however_many_have_followed() {
+    for (seasons, has_missed_commit) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut fleet = Fleet::with_a_total();
+        fleet.send_total(0, 120).unwrap();
+        has_missed_commit.then(|| fleet.enter_and_crash());
+        assert_eq!(fleet.play(1), 120);
+        has_missed_commit.then(|| fleet.restart(X));
+        fleet.cut_off(true);
+        for _ in 0..seasons {
+            fleet.new_season();
+            fleet.play(1);
+        }
+        fleet.cut_off(false);
+        fleet.play(2);
+        let answer = fleet.send_total(0, 125);
+        assert!(matches!(
+            answer,
+            Err(Refusal::TotalOfClosedSeason {
+                counted: Some(120),
+                ..
+            })
+        ));
+    }
+}
+
+#[test]
+fn a_repeat_of_a_total_takes_no_room_in_the_log() {
+    let mut fleet = Fleet::with_a_total();
+    let records = fleet.0[X].store.0.len();
+    for total in [100, 90, 100] {
+        fleet.send_total(0, total).unwrap();
+    }
+    assert_eq!(fleet.0[X].store.0.len(), records);
 }
 
 #[test]
 fn a_repeat_that_its_season_had_counted_is_not_listed() {
-    let mut fleet = Fleet::new();
+    let mut fleet = Fleet::with_a_total();
     fleet.send_total(0, 100).unwrap();
     fleet.new_season();
     assert_eq!((fleet.play(3), fleet.dropped()), (0, vec![]));
@@ -100,7 +239,7 @@ fn a_repeat_that_its_season_had_counted_is_not_listed() {
 #[test]
 fn no_image_that_holds_a_total_undoes_its_correction() {
     for (restarts, image_of) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
-        let mut fleet = Fleet::new();
+        let mut fleet = Fleet::with_a_total();
         fleet.send_total(0, 4100).unwrap();
         let mut images = vec![fleet.0[X].store.clone()];
         fleet.add(-3960);
@@ -114,13 +253,14 @@ fn no_image_that_holds_a_total_undoes_its_correction() {
 
 #[test]
 fn a_total_that_follows_a_waiting_correction_waits_too() {
-    let mut fleet = Fleet::new();
+    let mut fleet = Fleet::with_a_total();
     fleet.send_total(0, 1000).unwrap();
     assert_eq!(fleet.play(1), 1000);
     fleet.add(-900);
-    assert_eq!(fleet.send_total(0, 150).unwrap().fate, TotalFate::Waiting);
+    let total = total_of(0, 150, fleet.refuse_total(0, 150).1);
+    assert_eq!(fleet.offer_total(&total).unwrap().fate, TotalFate::Waiting);
     assert_eq!(fleet.play(1), 150);
-    let report = fleet.report_total(0, 150).unwrap();
+    let report = fleet.offer_total(&total).unwrap();
     assert_eq!((report.fate, report.counted), (TotalFate::Counted, 150));
 }
 

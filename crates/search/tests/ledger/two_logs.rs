@@ -23,6 +23,20 @@ fn two_logs_in_one_folder_keep_or_list_the_inputs_of_both() {
 }
 
 #[test]
+fn a_backup_from_after_a_wrong_clock_does_not_outrank_a_log_that_was_begun_since() {
+    let mut fleet = Fleet::new();
+    fleet.mislead(|it| it.add(900));
+    assert_eq!(fleet.play(3), 1000);
+    let backup = fleet.0[X].store.clone();
+    fleet.play(2);
+    fleet.wipe(Lost);
+    let receipt = fleet.add(5);
+    fleet.put_back(X, &backup, Kept);
+    assert_eq!(fleet.play(3), 1005);
+    assert!(fleet.is_counted(&receipt));
+}
+
+#[test]
 fn a_backup_lists_nothing_that_its_log_went_on_to_have_counted() {
     let mut fleet = Fleet::new();
     fleet.add(500);

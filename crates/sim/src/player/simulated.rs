@@ -168,7 +168,9 @@ impl Backend for Simulated<'_> {
 
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
         let submit = |&(station, input): &(StationId, &Input)| {
-            self.sim.submit(station, 0, input);
+            let node = &self.sim[station].node;
+            let input = input.clone().with_new_key(node.lapse().and(node.resend()));
+            self.sim.submit(station, 0, &input);
             let mut events = self.sim[station].events.drain(..);
             let reply = events.find_map(|event| match event {
                 Event::Answer {

@@ -16,6 +16,7 @@ pub(super) enum Cause {
     NotARover,
     ShutOut,
     Unsettled,
+    TallyChanged,
     NoRoom,
     NoReports,
     BadEpoch,
@@ -43,7 +44,7 @@ pub(super) enum Cause {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Failure {
     pub code: u16,
-    pub problem: Problem,
+    pub problem: Box<Problem>,
     /// The methods that the path takes, if the request had another.
     pub allow: Option<String>,
 }
@@ -55,7 +56,8 @@ impl Cause {
             BadRequest => 400,
             NotFound | NoRunYet => 404,
             WrongMethod => 405,
-            NotARover | ShutOut | Unsettled | NoRoom | NoReports | BadEpoch | SeasonClosed => 409,
+            NotARover | ShutOut | Unsettled | TallyChanged | NoRoom | NoReports | BadEpoch
+            | SeasonClosed => 409,
             TooLarge => 413,
             KeyReused | Undated | UnknownField | WrongChange | Overflow | Underflow | NotLost
             | TooLong | TooLate | Superseded => 422,
@@ -73,7 +75,7 @@ impl Cause {
         };
         Failure {
             code: self.code(),
-            problem,
+            problem: problem.into(),
             allow: None,
         }
     }
@@ -92,7 +94,13 @@ impl From<Refusal> for Failure {
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,
             Refusal::ShutOut => Cause::ShutOut,
-            Refusal::Superseded | Refusal::SeasonClosed => Cause::Superseded,
+            Refusal::Undated => Cause::Undated,
+            Refusal::Superseded | Refusal::Overtaken | Refusal::SeasonClosed => Cause::Superseded,
+            Refusal::TallyChanged { tally, revision } => {
+                let mut failure = Cause::TallyChanged.because(refusal);
+                (failure.problem.tally, failure.problem.revision) = (Some(tally), Some(revision));
+                return failure;
+            }
             Refusal::KeyReused | Refusal::OtherReceipt => Cause::KeyReused,
             Refusal::UnknownField { .. } => Cause::UnknownField,
             Refusal::WrongChange { .. } => Cause::WrongChange,

@@ -122,15 +122,24 @@ fn bind_spare(folder: &Folder) -> io::Result<(UnixListener, PathBuf)> {
 }
 
 fn listen(path: &Path, is_shared: bool) -> io::Result<UnixListener> {
-    if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
-        fs::remove_file(path)?;
+    // A client takes a socket that it may not use for a final refusal, so the name comes last.
+    let unready = path.with_extension("new");
+    for stale in [path, &unready] {
+        if fs::symlink_metadata(stale).is_ok_and(|found| found.file_type().is_socket()) {
+            fs::remove_file(stale)?;
+        }
+    }
+    if path.symlink_metadata().is_ok() {
+        return Err(ErrorKind::AddrInUse.into());
     }
     let socket = UnixSocket::new_stream()?;
-    with_short_path(path, |path| socket.bind(path))?;
+    with_short_path(&unready, |path| socket.bind(path))?;
     // Nobody can connect before the socket listens.
     let mode = if is_shared { 0o660 } else { 0o600 };
-    fs::set_permissions(path, Permissions::from_mode(mode))?;
-    socket.listen(BACKLOG)
+    fs::set_permissions(&unready, Permissions::from_mode(mode))?;
+    let listener = socket.listen(BACKLOG)?;
+    fs::rename(&unready, path)?;
+    Ok(listener)
 }
 
 /// Makes each missing folder so that the group can pass, whatever the umask.

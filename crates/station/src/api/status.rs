@@ -16,9 +16,13 @@ use crate::fleet::Identity;
 pub(super) fn of(folder: &Folder, state: &State) -> Status {
     let (identity, node) = (&state.identity, state.node.status());
     let fleet = &identity.fleet;
-    let filled = fleet.fields().iter().zip(node.input);
-    let filled =
-        filled.filter(|(field, _)| field.kind != FieldKind::Memo && fleet.is_rover(identity.id()));
+    let filled = fleet
+        .fields()
+        .iter()
+        .zip(node.input)
+        .zip(state.node.revisions());
+    let filled = filled
+        .filter(|((field, _), _)| field.kind != FieldKind::Memo && fleet.is_rover(identity.id()));
     Status {
         version: VERSION.to_owned(),
         time: Some(Timestamp::now()),
@@ -50,17 +54,19 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         resend: state.node.resend(),
         down_from: Some(state.node.down_from()),
         forgot_keys: state.node.has_forgotten_keys(),
+        lapse: state.node.lapse(),
         virtual_clock: state.clock_waits,
         last_run: state.last_run,
         skipped: state.node.numbering().clone(),
         rests: state.node.numbering().rests.clone(),
         recovering: node.recovering,
         disk_failing: state.faults.any(),
-        input: (filled.map(|(field, value)| FieldValue {
+        input: (filled.map(|((field, value), revision)| FieldValue {
             field: field.name.clone(),
             kind: field.kind,
             value: field.reading(value as u32),
             max: field.max(),
+            revision,
         }))
         .collect(),
         dropped: node.dropped,

@@ -442,16 +442,38 @@ fn a_noted_key_counts_once_though_the_log_and_its_delivery_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "counted twice")]
-fn known_issue_a_key_that_every_file_has_lost_counts_once() {
+fn a_key_that_every_file_has_lost_counts_once() {
     let mut site = Site::start(&rovers(4));
     site.add(0, 5, "k");
     site.play_through(0);
     site.restart_wiped(0);
     site.play_through(2);
-    site.add(0, 5, "k");
+    let (bare, client) = (Submission::add(5).key("k"), site.client(0));
+    assert_eq!(problem(client.submit(&bare)), "undated");
+    // Nor do notes that have gone with the log vouch for it.
+    let repeat = client.deliver(&mut Delivery::new(bare), LONG);
+    assert_eq!(problem(repeat), "undated");
     site.play_through(3);
-    assert_eq!(site.census(1, 3), (4, 5), "counted twice");
+    assert_eq!(site.census(1, 3), (4, 5));
+}
+
+#[test]
+fn notes_that_have_outlived_a_log_vouch_for_a_new_key() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, key| {
+        let mut delivery = Delivery::new(Submission::add(5).key(key));
+        site.client(0)
+            .advance(&mut delivery, Duration::ZERO)
+            .unwrap();
+    };
+    send(&site, "before");
+    site.play_through(0);
+    site.restart_wiped(0);
+    send(&site, "while it recovers");
+    site.play_through(2);
+    send(&site, "after");
+    site.play_through(3);
+    assert_eq!(site.census(1, 3), (4, 15));
 }
 
 fn log_of(site: &Site) -> PathBuf {

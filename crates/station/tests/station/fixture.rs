@@ -296,6 +296,9 @@ impl Site {
     pub fn offer(&self, id: StationId, amount: u32, key: Option<&str>) -> Result<Ack, Error> {
         let mut submission = Submission::add(amount);
         submission.key = key.map(str::to_owned);
+        // The caller vouches that no lost log has had the key counted.
+        let status = self.client(id).status()?;
+        submission.date = (status.lapse.and(status.resend)).and_then(|it| it.date.map(Box::new));
         self.client(id).submit(&submission)
     }
 

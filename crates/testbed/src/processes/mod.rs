@@ -234,8 +234,13 @@ impl Backend for Processes<'_> {
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
         self.settle()?;
         self.catch_up(&Vec::from_iter(inputs.iter().map(|it| it.0)))?;
-        let answers = ask_all(inputs, |&(id, input)| {
-            self.client(id).begin_submit(&input.into())
+        let statuses = ask_all(inputs, |&(id, _)| self.client(id).begin_status());
+        let dated = Vec::from_iter(inputs.iter().zip(statuses).map(|(&(id, input), status)| {
+            let resend = status.ok().and_then(|it| it.lapse.and(it.resend));
+            (id, input.clone().with_new_key(resend))
+        }));
+        let answers = ask_all(&dated, |(id, input)| {
+            self.client(*id).begin_submit(&input.into())
         });
         Ok(answers.into_iter().map(reply).collect())
     }

@@ -31,6 +31,8 @@ pub struct Dropped {
     pub run: Run,
     /// Whether it is a correction that nothing covers, or a reading that a later one may have replaced.
     pub is_void: bool,
+    /// For a total, the revision of the tally that it went on from.
+    pub revision: u32,
 }
 
 impl Dropped {
@@ -40,6 +42,7 @@ impl Dropped {
     pub fn again(&self) -> Screened {
         let input = Input {
             replaces: Some(self.receipt.first_run),
+            revision: self.revision,
             ..Input::new(&self.field, self.change)
         };
         Screened {
@@ -66,6 +69,9 @@ impl Inquiry {
         let own = &logs[0].0.keeper;
         is_sure &= own.log.followed >= Some(own.fleet.link().start.run);
         let own = &own.log;
+        // With no date, any earlier log may have had its key.
+        let listed = own.find(key, logs[0].1)?;
+        is_sure &= listed.is_none_or(|(_, it)| it.key_since.is_none());
         for &(inquiry, store) in logs {
             let log = &inquiry.keeper.log;
             let found = log.find(key, store)?.map(|it| it.1);
@@ -124,6 +130,7 @@ impl Inquiry {
                     },
                     field: input.field,
                     since: input.since,
+                    revision: input.revision,
                     place,
                     run,
                     is_void,

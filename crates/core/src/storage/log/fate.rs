@@ -90,8 +90,7 @@ impl Keeper {
         }
         // A date's season says nothing of its own input.
         if receipt.number.is_none() {
-            let clues = &mut receipt.clues;
-            (clues.season, clues.covers, clues.last_row) = Default::default();
+            receipt.clues.season = None;
         }
         // A mark says that an input is held from its first run.
         if receipt.first_run != input.due {
@@ -118,7 +117,7 @@ impl Keeper {
                 receipt.clues.season = Some(self.log.season.into());
             }
             if matches!(input.change, Change::Subtract(_)) && Some(input.due) > self.log.row.run {
-                receipt.clues.dated_in.get_or_insert(self.log.season);
+                (receipt.clues.dated_in).get_or_insert(input.season.unwrap_or(self.log.season));
             }
         }
         receipt
@@ -184,11 +183,19 @@ impl Inquiry {
         }
     }
 
-    /// How the tally `field` stands against a `total` of `season` that the station has taken.
-    pub fn total(&self, field: &str, season: u32, total: u32) -> Result<TotalReport, Refusal> {
-        let (log, change) = (&self.keeper.log, Change::Total { season, total });
-        let (field, _) = Input::new(field, change).resolve(&log.fields)?;
-        log.report_total(field, (season, total), self.open_run)
+    /// How its tally stands against the `total` that the station has taken.
+    pub fn total(&self, total: &Input) -> Result<TotalReport, Refusal> {
+        let log = &self.keeper.log;
+        match total.resolve(&log.fields)? {
+            (
+                field,
+                Change::Total {
+                    season,
+                    total: count,
+                },
+            ) => log.report_total(field, (season, count), total.revision, self.open_run),
+            _ => panic!("only a total has a report"),
+        }
     }
 
     /// The fate of the input that has `receipt` and `key`.
@@ -353,6 +360,13 @@ impl Inquiry {
             };
         }
         let state = state.map(|it| it.0);
+        // No row has this sending, but one may have an earlier, of which no date tells.
+        let twin = (receipt.key).map_or(Ok(None), |it| log.find(it, store))?;
+        if twin.is_some_and(|(_, it)| {
+            it.key_since.is_some() && it.is_dropped() && receipt.number == Some(it.number)
+        }) {
+            return self.in_doubt(receipt, receipt.last(), store);
+        }
         // An operator may have sent it again, and with no key nothing shows that.
         let is_settled = matches!(
             state,

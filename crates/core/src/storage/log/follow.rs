@@ -6,6 +6,7 @@ use core::cmp::Ordering;
 use core::ops::Range;
 
 use super::key::Key;
+use super::makeup::Makeup;
 use super::records::{Given, Logged, State};
 use super::total::ClosedSeason;
 use super::{Gap, Log, Stamp};
@@ -26,6 +27,8 @@ const MOST_GAPS: usize = 64;
 pub(crate) struct Sight {
     pub run: Run,
     pub row: Row,
+    /// Whether the fleet's rows have room to say what their tallies are made of.
+    pub has_makeup: bool,
     /// No run that it builds on had members after this one.
     pub after: Option<Run>,
     /// The salt of a claim that the run grants and does not count.
@@ -56,13 +59,21 @@ enum Verdict {
 
 impl Sight {
     /// The row's values, as this season has them.
-    fn base(&self, log: &Log) -> Values {
+    pub(super) fn base(&self, log: &Log) -> Values {
         let mut values = self.row.values;
         clear(&mut values, &log.fields, FieldKind::Memo);
         if self.row.name.run < self.season_from {
             clear(&mut values, &log.fields, FieldKind::Tally);
         }
         values
+    }
+
+    /// What its tallies are [made of](Makeup), in this season.
+    pub(super) fn makeup(&self) -> u32 {
+        match self.row.name.run < self.season_from {
+            true => 0,
+            false => self.row.makeup,
+        }
     }
 
     /// The run from which on an input that the row has was counted in the row's own season.
@@ -136,6 +147,7 @@ impl Log {
         Sight {
             run,
             row,
+            has_makeup: true,
             after: self.row.run,
             claim: None,
             season,
@@ -152,26 +164,28 @@ impl Log {
         }
     }
 
-    /// The same in a later `season` than its own, if its row is the last of that. None if the end of
-    /// its season may drop an input, which only a commit can decide.
-    pub(super) fn values_carried_into(
+    /// The log as `run` would find it in a later `season` than its own, if its row is the last of that. None
+    /// if the pending inputs would not fit. The second says whether that drops none, and so needs no commit.
+    pub(super) fn carried_into(
         &self,
         season: u32,
         run: Run,
         edit: &Edit,
-    ) -> Result<Option<Values>, StoreError> {
+    ) -> Result<Option<(Box<Log>, bool)>, StoreError> {
         let (mut log, mut trial) = (Box::new(self.clone()), Edit::of(edit));
+        // What covers a correction of the old season depends on the run in which the new one began.
+        let mut has_old_correction = false;
         for place in self.first_pending(edit)?..self.len {
-            let is_correction =
-                |it: Logged| it.state == State::Held && matches!(it.change, Change::Subtract(_));
-            if self.get(place, edit)?.is_some_and(is_correction) {
-                return Ok(None);
-            }
+            has_old_correction |= self.get(place, edit)?.is_some_and(|it| {
+                it.state == State::Held
+                    && matches!(it.change, Change::Subtract(_))
+                    && it.season != Some(season)
+            });
         }
         let sight = self.own_sight(run.saturating_sub(1), season, Some(run));
         let mut followed = Followed::default();
         let fits = log.take_row(&sight, true, &mut followed, &mut trial)?;
-        Ok((fits && followed.dropped == 0).then(|| log.values_in(run)))
+        Ok(fits.then_some((log, followed.dropped == 0 && !has_old_correction)))
     }
 
     /// Returns whether the row and the pending inputs fit their fields.
@@ -184,8 +198,8 @@ impl Log {
     ) -> Result<bool, StoreError> {
         let (name, is_new_season) = (sight.row.name, sight.season > self.season);
         let old_tallies = self.base;
-        let may_pass_total = self.last_total_season > sight.season && name.run > self.row.run;
-        let needs_replay = !is_own || is_new_season || may_pass_total;
+        let may_pass_input = self.last_pending_season > sight.season && name.run > self.row.run;
+        let needs_replay = !is_own || is_new_season || may_pass_input;
         let first = needs_replay.then(|| self.first_pending(edit)).transpose()?;
         let (run, values) = match name.run > self.row.run {
             true => (name.run, sight.row.values),
@@ -195,13 +209,23 @@ impl Log {
             self.trim_sums(first, (run, values), edit)?;
         }
         if is_new_season {
-            // After more seasons than one, nothing says which of them the row is of.
-            let is_last_row = run < sight.season_from && sight.season == self.season + 1;
-            self.closed = is_last_row.then_some(ClosedSeason {
-                season: self.season,
+            let is_of_season = sight.season == self.season + 1
+                || is_own && run <= self.row.run.max(self.entered_in_season);
+            let last_row = match run < sight.season_from && is_of_season {
+                true => Some((run, values)),
+                // An entry for a later season counts only if the log has the last row of its own.
+                false => is_own.then_some((self.row.run, self.base)),
+            };
+            let season = self.season;
+            self.closed = last_row.map(|(run, values)| ClosedSeason {
+                season,
                 run,
                 values,
             });
+            self.forgotten = None;
+        }
+        if !is_own || is_new_season {
+            self.take_makeups(name, if is_own { 0 } else { sight.makeup() });
         }
         if !is_own {
             followed.gap = Some(self.open_gap(sight));
@@ -215,7 +239,7 @@ impl Log {
             if self.row.run < sight.season_from {
                 clear(&mut self.base, &self.fields, FieldKind::Tally);
             }
-            (self.season, self.of_next_season) = (sight.season, Values::default());
+            self.season = sight.season;
             self.season_from = Some(sight.run).filter(|_| is_own).or(sight.season_from);
         }
         let Some(first) = first else {
@@ -273,16 +297,26 @@ impl Log {
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");
         self.raise_watermark(stamp);
+        self.forget_keys(sight, stamp);
         if sight.row.is_early {
             self.early_until = Run::MAX;
         }
         self.last_rows.extend(gap.after);
         self.gaps.push(gap);
-        let (run, number) = (stamp.run, None);
-        for reading in &mut self.readings[..self.fields.len()] {
-            *reading = (reading.filter(|it| it.run > run)).or(Some(Given { run, number }));
+        let values = sight.base(self);
+        for (field, &value) in values.iter().enumerate().take(self.fields.len()) {
+            let has_total = Makeup::of(sight.makeup(), field).has_total(value);
+            if self.fields[field].kind != FieldKind::Tally || has_total {
+                self.may_have_been_set(field, stamp.run);
+            }
         }
         gap
+    }
+
+    /// Notes that `field` may have had a reading or a total as late as `run`, which the log does not hold.
+    fn may_have_been_set(&mut self, field: usize, run: Run) {
+        let last = &mut self.readings[field];
+        *last = (last.filter(|it| it.run > run)).or(Some(Given { run, number: None }));
     }
 
     /// What a `gap`, or else the log's own row, does to the pending input at `place`.
@@ -297,7 +331,7 @@ impl Log {
             input.change.kind() == FieldKind::Reading && input.given.number != Some(input.number);
         if Some(input.due) <= gap.after || self.was_owners(gap, (place, input)) {
             Verdict::Counted
-        } else if self.is_within_watermark(input.since) {
+        } else if self.is_within_watermark(input.since) || input.key_since.is_some() {
             Verdict::Dropped { is_void: false }
         } else if is_resent_reading && Some(input.given.run) <= gap.row.run {
             Verdict::Dropped { is_void: true }
@@ -351,8 +385,10 @@ impl Log {
         followed: &mut Followed,
         edit: &mut Edit,
     ) -> Result<bool, StoreError> {
-        (self.last_due, self.last_total_season) = (0, 0);
-        let mut totals_to_drop = Vec::new();
+        (self.last_due, self.last_pending_season) = (0, 0);
+        // The makeups then begin afresh with the base, and each input that is kept adds to them.
+        let has_new_base = gap.is_some() || closed.is_some();
+        let (mut totals_to_drop, mut lacks_total) = (Vec::new(), [false; MAX_FIELDS]);
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
         // A correction may bring a total back within its field, so only those that entries will have must fit.
         let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
@@ -365,31 +401,63 @@ impl Log {
             if gap.is_some() && self.early_until == Run::MAX {
                 input.since.run = input.earliest.take().unwrap_or(input.since.run);
             }
+            let (field, change) = (self.place_of(&input.field), input.change);
+            let is_forgotten =
+                |since| field.is_some_and(|it| self.may_have_forgotten(since, it, change));
+            (input.key_since).take_if(|&mut since| gap.is_some() && !is_forgotten(since));
             let mut verdict = match input.change {
                 Change::Total { season, .. } => {
                     self.judge_total(season, closed.is_some(), gap, (place, &input))
                 }
                 _ => self.judge(gap, (place, &input)),
             };
-            match (&verdict, input.change) {
-                (Verdict::DroppedTotal, _) => {
-                    totals_to_drop.push((place, input));
-                    continue;
+            let is_ahead = input.own_season() > Some(self.season);
+            match (&verdict, input.change, field) {
+                (Verdict::Kept, Change::Total { season, .. }, Some(field))
+                    if has_new_base
+                        && season == self.season
+                        && input.revision != self.revisions.0[field] =>
+                {
+                    verdict = Verdict::DroppedTotal;
                 }
-                (Verdict::Kept, Change::Total { season, .. }) => {
-                    self.last_total_season = self.last_total_season.max(season);
+                // It may correct that total.
+                (Verdict::Kept, Change::Subtract(_), Some(field)) if lacks_total[field] => {
+                    verdict = Verdict::Dropped { is_void: true };
+                    self.may_have_been_set(field, input.due);
+                }
+                // It was taken in an epoch that the station has left again.
+                (Verdict::Counted, Change::Subtract(_), _) if is_ahead => {
+                    verdict = Verdict::Dropped { is_void: true };
                 }
                 _ => {}
             }
-            if let (Verdict::Kept, Some(field)) = (&verdict, self.place_of(&input.field)) {
-                let total = input.change.apply(totals[field], self.season);
+            if let (Verdict::DroppedTotal, Change::Total { season, total }) =
+                (&verdict, input.change)
+            {
+                if let Some(field) = field.filter(|_| season == self.season) {
+                    lacks_total[field] |= i64::from(total) > totals[field];
+                }
+                totals_to_drop.push((place, input));
+                continue;
+            }
+            if let (Verdict::Kept, Some(field)) = (&verdict, field) {
+                self.last_pending_season = self
+                    .last_pending_season
+                    .max(input.own_season().unwrap_or(0));
+                let total = match is_ahead {
+                    true => totals[field],
+                    false => input.change.apply(totals[field], self.season),
+                };
                 let is_correction = matches!(input.change, Change::Subtract(_));
                 // A log that takes a correction after that has not heard of the new season.
                 let is_carried = closed.is_some_and(|(run, tallies)| {
                     input.given.run <= run || is_correction && tallies[field] > 0
-                });
+                }) && input.own_season() < Some(self.season);
                 let amount = input.change.amount().filter(|_| is_carried).unwrap_or(0);
-                if total < 0 || carried[field] + amount < 0 {
+                // One that came just before the season's first commit takes only from inputs that have gone on.
+                let is_early = closed.is_some() && input.own_season() == Some(self.season);
+                let least = if is_early { self.base[field].into() } else { 0 };
+                if total < least || carried[field] + amount < 0 {
                     verdict = Verdict::Dropped { is_void: true };
                 } else {
                     carried[field] += amount;
@@ -397,11 +465,14 @@ impl Log {
                     if input.due > self.last_due {
                         (self.last_due, earlier_totals) = (input.due, totals);
                     }
+                    if has_new_base && !is_ahead {
+                        self.note_change(field, totals[field] as u32, input.change, input.number);
+                    }
                     totals[field] = total;
                 }
             }
             // The rover may have missed the commit that put it into the closed season's tally.
-            if let Some(((_, tallies), field)) = closed.as_mut().zip(self.place_of(&input.field))
+            if let Some(((_, tallies), field)) = closed.as_mut().zip(field)
                 && let Change::Add(amount) = input.change
                 && !matches!(verdict, Verdict::Kept)
             {

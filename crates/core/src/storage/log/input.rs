@@ -25,12 +25,15 @@ pub struct Input {
     /// That one's receipt, which keeps a reading in its place. With no `replaces`, it says when the
     /// input was first sent, as `unanswered` does.
     pub receipt: Option<Receipt>,
-    /// If it was sent before, whatever the answer: the [date](crate::Resend) of its first sending. That
-    /// keeps a reading behind later ones, and a correction in its season.
+    /// The [date](crate::Resend) of its first sending, which may be this one. That keeps a reading behind
+    /// later ones, and a correction in its season and before later totals.
     pub date: Option<Box<Receipt>>,
     /// Whether no sending of its key came before that date, and each one since has carried it. Only then is
     /// its [leap](Receipt::leap) believed.
     pub first_date: bool,
+    /// For a total: the revision of the tally that its count goes on from. That is 0 until the season has had
+    /// an addition or a correction.
+    pub revision: u32,
 }
 
 impl Input {
@@ -46,6 +49,7 @@ impl Input {
             receipt: None,
             date: None,
             first_date: false,
+            revision: 0,
         }
     }
 
@@ -99,8 +103,8 @@ pub enum Refusal {
         "the field is new in this epoch, and the station is not yet sure of the time: send it again after the next run"
     )]
     UnprovenField,
-    /// The disk is behind, or the input must wait for a recovery: a correction does, and it waits
-    /// for a new season's first commit too.
+    /// The disk is behind, or the input must wait for a recovery: a correction does. One that would
+    /// overflow waits for a new season's first commit.
     #[error(
         "the station must first catch up with its disk, recover from a restart, or commit a run of \
          the new season"
@@ -164,6 +168,26 @@ pub enum Refusal {
         "the field has been set since this input was first sent, or may have been, so it is not taken"
     )]
     Superseded,
+    /// A correction came after a total that was sent later, and that may allow for it already.
+    #[error(
+        "the tally has had a total since this correction was first sent, or may have had, so it is not taken. If the tally is still wrong, correct it under a new key"
+    )]
+    Overtaken,
+    /// A total does not go on from the additions and corrections that its tally has had.
+    #[error(
+        "the tally holds {tally}, with additions or corrections that this total may not allow for. Count on from {tally}, and send that total with revision {revision}"
+    )]
+    TallyChanged {
+        /// What the tally holds.
+        tally: u32,
+        /// Its revision.
+        revision: u32,
+    },
+    /// A key came with no date, and may be one that a lost log had counted.
+    #[error(
+        "the station has lost keys within the last day, and cannot tell whether this one has been counted. Send it with the `resend` from before its first sending, which is the one given here only if the key is new"
+    )]
+    Undated,
     /// A correction came too late for its season.
     #[error(
         "no run is left of the season whose tally this corrects. To correct the new season's tally, use a new key once the station has committed a run of that"

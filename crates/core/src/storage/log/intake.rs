@@ -30,7 +30,7 @@ pub struct Screened {
     pub(crate) dropped: Option<u64>,
     /// The first run that the station is shut out of.
     pub(crate) shut_out_from: Option<Run>,
-    /// The first run of a coming epoch that begins a season.
+    /// The first run of a committed epoch that begins a season.
     pub(crate) new_season_from: Option<Run>,
     /// Whether only a clock that is not proven says that its field is there yet.
     pub(crate) is_field_unproven: bool,
@@ -75,7 +75,7 @@ impl Screened {
         }
     }
 
-    /// Has a correction wait, unless a run before `run` can count it.
+    /// Has a correction refused, and a greater total wait, unless a run before `run` can count it.
     pub fn new_season_from(self, run: Option<Run>) -> Self {
         Screened {
             new_season_from: run,
@@ -145,6 +145,10 @@ impl Keeper {
             // This log may be a backup from before the loss. Its next commit tells.
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
             State::Held | State::Counted { .. } => Ok(Ack::new(self.receipt(known, receipt), true)),
+            // Its sender may be dating it by that sending, which need not have been the first.
+            State::Dropped { .. } if known.key_since.is_some() && input.key.is_some() => {
+                Err(Refusal::Unsettled)
+            }
             State::Dropped { is_void, .. } if is_void || follows_loss => return None,
             State::Dropped { .. } if !self.log.is_within_watermark(known.first_sent()) => {
                 return None;
@@ -163,6 +167,11 @@ impl Keeper {
     ) -> Result<Answers, StoreError> {
         self.open_session(edit);
         self.log.session.sole_runs.end = next_run;
+        let runs_per_day = DAY_NS.div_ceil(self.fleet.timing().period_ns);
+        // A wrong clock must not make a day of it. One that has jumped leaves a station claiming.
+        let is_proven = self.standing.term().is_some() || next_run <= count(sure_run);
+        let day_ago = next_run.saturating_sub(runs_per_day + 1);
+        (self.log.forgotten).take_if(|it| is_proven && it.noticed < day_ago);
         let (len, mut answers) = (self.log.len, Vec::new());
         let is_full = |log: &Log| crate::basics::IS_SMALL && log.len - log.kept_from >= MOST_INPUTS;
         for (ticket, screened) in requests {
@@ -179,6 +188,7 @@ impl Keeper {
                 (None, Some(key)) => self.log.find_key(key, edit)?,
                 (None, None) => None,
             };
+            let revision = screened.input.revision;
             let answer = match known.as_ref().map(|it| &it.1) {
                 Some(known)
                     if let Some(repeat) = self.repeat(&screened.input, known, Some(next_run)) =>
@@ -187,26 +197,25 @@ impl Keeper {
                 }
                 None if screened.dropped.is_some() => Err(Refusal::Unsettled),
                 _ if is_full(&self.log) => Err(Refusal::Busy),
-                known => self.take(screened, known, next_run, edit),
+                known => self.take_or_refuse(&screened, known, next_run, edit)?,
             };
             if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
                 self.log.settle(place, edit)?;
             }
             if let Some((field, total)) = total.filter(|_| answer.is_ok()) {
-                self.log.settle_totals(&field, total, edit)?;
+                self.log.settle_totals(&field, total, revision, edit)?;
             }
             answers.push((ticket, answer));
         }
         if core::mem::take(&mut self.has_failed) {
             self.log.count_dropped(edit)?;
         }
-        // A wrong clock must not make a day of it. One that has jumped leaves a station claiming.
-        if self.standing.term().is_some() || next_run <= count(sure_run) {
-            let runs_per_day = DAY_NS.div_ceil(self.fleet.timing().period_ns);
-            let before = next_run.saturating_sub(runs_per_day + 1);
+        if is_proven {
             // Faster than keys arrive, and never so many that a write is slow.
             let most = 2 * (self.log.len - len + u64::from(is_full(&self.log)));
-            (self.log).expire((before, KEYS_KEPT), most, edit)?;
+            // A few old keys must not keep a small log full.
+            let kept = if is_full(&self.log) { 0 } else { KEYS_KEPT };
+            (self.log).expire((day_ago, kept), most, edit)?;
         }
         if let Some(term) = self.standing.granted_term() {
             self.log.owned = Some((term, self.log.len));
@@ -231,21 +240,60 @@ impl Keeper {
         };
     }
 
-    /// Appends an input that the log does not hold, though it may have `dropped` an earlier attempt.
+    /// Answers an input that the log does not hold, though it may have `dropped` an earlier attempt.
+    fn take_or_refuse(
+        &mut self,
+        screened: &Screened,
+        dropped: Option<&Logged>,
+        run: Run,
+        edit: &mut Edit,
+    ) -> Result<Result<Ack, Refusal>, StoreError> {
+        let input = &screened.input;
+        if let Some(refusal) = self.log.earlier_refusal(input, edit)? {
+            return Ok(Err(refusal));
+        }
+        let season = self.fleet.season();
+        let is_of_one_season = match input.change {
+            Change::Total { season: own, .. } => own == season,
+            change => matches!(change, Change::Subtract(_)),
+        };
+        let mut ahead = None;
+        if season > self.log.season && is_of_one_season {
+            ahead = self.log.carried_into(season, run, edit)?.map(|it| it.0);
+        }
+        let answer = match input.resolve(&self.log.fields) {
+            Ok((field, Change::Total { season, total })) => {
+                (self.check_total(screened, (field, ahead.as_deref()), (season, total), run)).map(
+                    |()| {
+                        self.take_total(
+                            (field, ahead.as_deref()),
+                            input.revision,
+                            (season, total),
+                            run,
+                            edit,
+                        )
+                    },
+                )
+            }
+            Ok(resolved) => self.take(screened, resolved, (dropped, ahead.as_deref()), run, edit),
+            Err(refusal) => Err(refusal),
+        };
+        Ok(answer.inspect_err(|it| self.log.note_refusal(input, it, edit)))
+    }
+
+    /// Appends an addition, a correction or a reading. If a new season has yet to commit, the log is
+    /// expected to enter it as `ahead`.
     fn take(
         &mut self,
-        screened: Screened,
-        dropped: Option<&Logged>,
+        screened: &Screened,
+        (field, change): (usize, Change),
+        (dropped, ahead): (Option<&Logged>, Option<&Log>),
         run: Run,
         edit: &mut Edit,
     ) -> Result<Ack, Refusal> {
         let (input, epoch) = (&screened.input, self.fleet.epoch());
-        let (field, change) = input.resolve(&self.log.fields)?;
         let now = Stamp { epoch, run };
-        if let Change::Total { season, total } = change {
-            self.check_total(&screened, field, (season, total), run)?;
-            return Ok(self.take_total(field, (season, total), now, edit));
-        }
+        let key_since = input.key_since(now);
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
         let given = given.min_by_key(|it| it.run);
         let repeated = dropped.filter(|it| !it.is_void() && input.replaces.is_none());
@@ -280,7 +328,9 @@ impl Keeper {
             due: run,
             state: State::Held,
             earliest: Some(earliest).filter(|&it| it < since.unwrap_or(now).run),
-            season: Some(self.log.season),
+            season: Some(ahead.unwrap_or(&self.log).season),
+            revision: 0,
+            key_since: key_since.filter(|_| self.standing.term().is_none()),
         };
         let is_in_doubt = |lost| match since {
             Some(since) => self.log.is_within_watermark(since),
@@ -319,10 +369,20 @@ impl Keeper {
         {
             return Err(Refusal::SeasonClosed);
         }
-        self.check_use(&screened, (field, given), run)?;
+        self.check_use(screened, (field, given), ahead, run)?;
+        if key_since.is_some_and(|it| self.log.may_have_forgotten(it, field, change)) {
+            return Err(Refusal::Undated);
+        }
+        let is_season_over = self.log.season < self.fleet.season();
         let (total, log) = (self.log.totals[field], &mut self.log);
         let was_unanswered = (input.receipt.as_ref()).is_some_and(|it| it.number.is_none());
+        let due = run.max(count(log.row.run));
         match change.apply(total.into(), log.season) {
+            // The new season's first commit tells whether the inputs that it corrects have gone on.
+            _ if let Some(ahead) = ahead => {
+                log.set_total(due, field, total);
+                log.last_pending_season = log.last_pending_season.max(ahead.season);
+            }
             // It fitted once, and its input's client may be away for any time.
             ..0 if dropped.is_some() || given.is_some() && !was_unanswered => {
                 return Err(Refusal::AwaitsInput);
@@ -332,33 +392,32 @@ impl Keeper {
                 return Err(Refusal::Underflow { field, total });
             }
             after if after > log.fields[field].stored_max().into() => {
-                return Err(overflow(&log.fields[field]));
+                return Err(match is_season_over {
+                    true => Refusal::Busy,
+                    false => overflow(&log.fields[field]),
+                });
             }
-            after => log.set_total(run.max(count(log.row.run)), field, after as u32),
+            after => {
+                log.set_total(due, field, after as u32);
+                log.note_change(field, total, change, number);
+            }
         }
         (logged.told, logged.due) = (log.last_due, log.last_due);
-        let mut seen = Vec::new();
+        // Numbers order the inputs of one session.
+        let last = log.readings[field].and_then(|it| it.number);
+        let last =
+            last.filter(|it| it.session != number.session && !matches!(change, Change::Add(_)));
+        let seen = Vec::from_iter(last.map(digest_of_number));
         if change.kind() == FieldKind::Reading {
             // A reading is held against others by its earliest run, and they against it by its latest.
             let told = input.receipt.as_ref().filter(|it| it.number.is_some());
             let run = told
                 .map_or(0, |it| it.first_run.min(run))
                 .max(logged.given.run);
-            let last = log.readings[field].replace(Given {
+            log.readings[field] = Some(Given {
                 run,
                 ..logged.given
             });
-            let last = last.and_then(|it| it.number);
-            // Numbers order the readings of one session.
-            seen.extend(
-                last.filter(|it| it.session != number.session)
-                    .map(digest_of_number),
-            );
-        }
-        if let Change::Add(amount) = change
-            && log.season < self.fleet.season()
-        {
-            log.of_next_season[field] = log.of_next_season[field].saturating_add(amount);
         }
         if logged.earliest.is_some() {
             self.unproven_from.get_or_insert(log.len);
@@ -381,16 +440,18 @@ impl Keeper {
         Ok(Ack::new(self.receipt(&logged, receipt), false))
     }
 
-    /// Refuses a `total` that no run of its `season` can count, if `run` is the next.
+    /// Refuses a `total` that no run of its `season` can count, if `run` is the next, or that would hide an
+    /// addition or undo a correction.
     fn check_total(
         &self,
         screened: &Screened,
-        field: usize,
+        (field, ahead): (usize, Option<&Log>),
         (season, total): (u32, u32),
         run: Run,
     ) -> Result<(), Refusal> {
         let (log, open_season) = (&self.log, self.fleet.season().max(self.log.season));
         let has_come = |from: Option<Run>| from.is_some_and(|it| it <= run);
+        let revision = screened.input.revision;
         let is_held = log.season == season && total <= log.totals[field];
         if has_come(screened.shut_out_from) {
             Err(Refusal::ShutOut)
@@ -403,42 +464,66 @@ impl Keeper {
         // Only a new season's first commit tells what the old one has counted.
         } else if season != open_season || has_come(screened.new_season_from) && !is_held {
             Err(Refusal::AwaitsSeason(open_season))
-        } else {
+        // It also tells which additions have gone on.
+        } else if season > log.season {
+            let is_empty = revision == 0 && ahead.is_some_and(|it| it.revisions.0[field] == 0);
+            is_empty
+                .then_some(())
+                .ok_or(Refusal::AwaitsSeason(open_season))
+        } else if revision == log.revisions.0[field] {
             Ok(())
+        } else if self.standing.term().is_none() {
+            Err(Refusal::Busy)
+        } else {
+            Err(log.refuse_revision(field))
         }
     }
 
-    /// Appends a total even if the tally holds as much, since a gap may drop the additions that make that up.
+    /// Appends a total, unless it is only a repeat.
     fn take_total(
         &mut self,
-        field: usize,
+        (field, ahead): (usize, Option<&Log>),
+        revision: u32,
         (season, total): (u32, u32),
-        now: Stamp,
+        run: Run,
         edit: &mut Edit,
     ) -> Ack {
-        let (log, change) = (&mut self.log, Change::Total { season, total });
-        let tally = change.apply(log.totals[field].into(), log.season) as u32;
-        log.set_total(now.run.max(count(log.row.run)), field, tally);
-        log.last_total_season = log.last_total_season.max(season);
+        let (epoch, log) = (self.fleet.epoch(), &mut self.log);
+        let (change, before) = (Change::Total { season, total }, log.totals[field]);
+        let held = ahead.map_or(before, |it| it.totals[field]);
+        // A lower one is a late repeat, unless it allows for a correction that went with another log.
+        if total == held || total < held && log.gaps.is_empty() {
+            return Ack::new(Receipt::unanswered(run), true);
+        }
+        let tally = change.apply(before.into(), log.season) as u32;
+        log.set_total(run.max(count(log.row.run)), field, tally);
+        log.last_pending_season = log.last_pending_season.max(season);
         let number = InputNumber {
             session: log.session.id,
             serial: log.session.taken,
         };
+        let given = Given {
+            run,
+            number: Some(number),
+        };
+        log.readings[field] = Some(given);
+        if season == log.season {
+            log.note_change(field, before, change, number);
+        }
         let logged = Logged {
             number,
             key: Key::None,
             field: log.fields[field].name.clone(),
             change,
-            since: now,
-            given: Given {
-                run: now.run,
-                number: Some(number),
-            },
+            since: Stamp { epoch, run },
+            given,
             told: log.last_due,
             due: log.last_due,
             state: State::Held,
             earliest: None,
             season: Some(log.season),
+            revision,
+            key_since: None,
         };
         log.append(&logged, edit);
         Ack::new(self.receipt(&logged, Receipt::default()), false)
@@ -482,7 +567,9 @@ impl Keeper {
     fn may_be_overtaken(&self, since: Option<Stamp>, field: usize, change: Change) -> bool {
         let overtaken_in = match change {
             Change::Add(_) | Change::Total { .. } => None,
-            Change::Subtract(_) => self.log.season_from,
+            Change::Subtract(_) => {
+                (self.log.readings[field].map(|it| it.run)).max(self.log.season_from)
+            }
             Change::Set(_) | Change::Clear => self.log.readings[field].map(|it| it.run),
         };
         since.is_some_and(|it| Some(it.run) <= overtaken_in)
@@ -508,6 +595,7 @@ impl Keeper {
         &self,
         screened: &Screened,
         (field, given): (usize, Option<Given>),
+        ahead: Option<&Log>,
         run: Run,
     ) -> Result<(), Refusal> {
         let (log, has_come) = (&self.log, |from: Option<Run>| {
@@ -523,37 +611,37 @@ impl Keeper {
             None if last.number.is_none() && leap > Some(last.run) => true,
             None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
         };
-        let pending = log.pending(field);
-        let has_waited = |amount| given.is_none() && input.corrects(log, field, amount);
+        let is_last = log.readings[field].is_none_or(is_in_order);
+        let is_from_before = input.dated_in().is_some_and(|it| it < self.fleet.season());
+        // Only what goes on into the new season can be corrected now, and not from before that was known.
+        let corrects_new_season = |amount| {
+            let has_waited = input.dated_in().is_none() && first_sent.is_some_and(|it| it < run);
+            !is_from_before && !has_waited && ahead.is_some_and(|it| amount <= it.totals[field])
+        };
         match input.change {
             _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
             _ if screened.is_field_unproven => Err(Refusal::UnprovenField),
             Change::Subtract(_) if has_come(screened.new_season_from) => Err(Refusal::SeasonClosed),
             // A log that may be old cannot tell whether it fits. But nothing else ends an overflow.
-            Change::Subtract(_) if self.is_overflowing => Ok(()),
-            Change::Subtract(_) if is_recovering => Err(Refusal::Busy),
-            // It is more than either season has, which is refused in its turn.
-            Change::Subtract(amount)
-                if is_season_over && first_sent.is_none() && amount > log.totals[field] =>
-            {
-                Ok(())
+            Change::Subtract(_) if self.is_overflowing && !is_from_before => Ok(()),
+            Change::Subtract(amount) if !corrects_new_season(amount) && is_recovering => {
+                Err(Refusal::Busy)
             }
-            // Only uncounted inputs go on into the new season, and its first commit tells which those are.
-            Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
-            Change::Subtract(amount) if !is_season_over && has_waited(amount) => Ok(()),
+            Change::Subtract(amount) if !corrects_new_season(amount) && is_season_over => {
+                Err(Refusal::SeasonClosed)
+            }
             Change::Subtract(_)
-                if is_season_over || self.is_of_closed_season(input, given, run) =>
+                if !is_season_over && self.is_of_closed_season(input, given, run) =>
             {
                 Err(Refusal::SeasonClosed)
             }
+            Change::Subtract(_) if !is_last => Err(Refusal::Overtaken),
             Change::Set(_) | Change::Clear
                 if is_recovering && (given.is_some() || first_sent.is_some_and(|it| it < run)) =>
             {
                 Err(Refusal::Busy)
             }
-            Change::Set(_) | Change::Clear if !log.readings[field].is_none_or(is_in_order) => {
-                Err(Refusal::Superseded)
-            }
+            Change::Set(_) | Change::Clear if !is_last => Err(Refusal::Superseded),
             _ => Ok(()),
         }
     }

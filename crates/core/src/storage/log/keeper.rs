@@ -49,6 +49,8 @@ pub(crate) struct Keeper {
     pub row_early_until: Run,
     /// Whether its last entry has the tallies of a season that is over, and so must not count.
     pub sits_out: bool,
+    /// What its last entry says that the tallies are [made of](super::makeup::Makeup).
+    pub makeup: u32,
     /// The last run that this start has entered as the granted owner, under whichever salt.
     pub entered_as_owner: Option<Run>,
 }
@@ -104,7 +106,9 @@ impl Hash for Step {
 }
 
 impl Keeper {
-    pub fn new(fleet: Arc<Fleet>, id: StationId, log: Log, salt: u64, is_first: bool) -> Self {
+    pub fn new(fleet: Arc<Fleet>, id: StationId, mut log: Log, salt: u64, is_first: bool) -> Self {
+        let is_used = log.len > 0 || log.followed.is_some();
+        log.resumed_from = is_used.then_some(log.session.sole_runs.end);
         let mut keeper = Keeper {
             session: mix(mix(salt, id.into()), log.session.id),
             fleet,
@@ -121,6 +125,7 @@ impl Keeper {
             is_overflowing: false,
             row_early_until: 0,
             sits_out: false,
+            makeup: 0,
             entered_as_owner: None,
         };
         keeper.claim_after(None, is_first);
@@ -280,15 +285,21 @@ impl Keeper {
         }
         let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
         assert!(log.last_due <= run + 1, "an input is due in the next run");
-        let values = match self.fleet.season() {
-            season if season > log.season => log.values_carried_into(season, run, edit)?,
-            _ => Some(log.values_in(run)),
+        let entry = |log: &Log| (log.values_in(run), log.makeup_word());
+        let sure_entry = match self.fleet.season() {
+            season if season > log.season => (log.carried_into(season, run, edit)?)
+                .and_then(|(log, is_sure)| is_sure.then(|| entry(&log))),
+            _ => {
+                log.entered_in_season = Some(run);
+                Some(entry(log))
+            }
         };
-        self.sits_out = values.is_none();
+        self.sits_out = sure_entry.is_none();
         if self.granted.is_some() && self.standing.term().is_some() {
             self.entered_as_owner = Some(run);
         }
-        (log.entered, log.entry) = (Some(run), values.unwrap_or(log.values_in(run)));
+        (log.entry, self.makeup) = sure_entry.unwrap_or(entry(log));
+        log.entered = Some(run);
         match log.stints.last_mut() {
             Some(it) if (it.writer, it.epoch) == (writer, epoch) => it.last = run,
             _ => log.stints.push(Stint {

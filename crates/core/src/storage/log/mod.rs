@@ -2,7 +2,8 @@
 //!
 //! The [`intake`] appends each [`input`] once. The [`keeper`] logs each entry before it is sent, and
 //! after each commit the log [`follow`]s the row. A [`fate`] is looked up in the log's [`records`], and
-//! failing that in the marks on the client's [`receipt`]. It is never guessed. A running [`total`] needs neither.
+//! failing that in the marks on the client's [`receipt`]. It is never guessed. A running [`total`] needs neither,
+//! but must agree with its tally's [`makeup`].
 //!
 //! 1. The entry of a run is the row's values, with the held inputs that are due after the row's run
 //!    and by that one. Those are *pending*. Every other held input is counted.
@@ -17,23 +18,30 @@ pub(crate) mod change;
 pub(crate) mod dropped;
 pub(crate) mod fate;
 pub(crate) mod follow;
+pub(crate) mod forgotten;
 pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod keeper;
 pub(crate) mod key;
+pub(crate) mod makeup;
 pub(crate) mod passed_over;
 mod proof;
 pub(crate) mod receipt;
 pub(crate) mod records;
+mod refused;
 pub(crate) mod resend;
 pub(crate) mod standing;
 pub(crate) mod taken;
 pub(crate) mod total;
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
+use self::forgotten::{Forgotten, Inherited};
+use self::makeup::{Makeup, Revisions};
 use self::records::{Given, Session};
 use self::total::ClosedSeason;
 use crate::algorithms::{Values, by_field, places, rearranged};
@@ -144,7 +152,7 @@ pub struct Log {
     /// The row's run at each new season, and on each side of each gap. They name the runs that counted
     /// an input where no outcome does.
     pub last_rows: Vec<Run>,
-    /// When each reading was last given, or may have been.
+    /// When each reading was last given, or each tally a total, or may have been.
     #[serde(with = "by_field")]
     pub readings: [Option<Given>; MAX_FIELDS],
     /// How many dropped inputs nobody has settled.
@@ -158,15 +166,37 @@ pub struct Log {
     /// An input that an unproven clock has dated to this run, or to an earlier one, may be in a row before that.
     /// It is the last of all runs once a gap's row has been early.
     pub early_until: Run,
-    /// What it has added to each tally in a season of which it has yet to commit a run.
-    #[serde(with = "by_field")]
-    pub of_next_season: Values,
-    /// The season before its own, if it saw that one's last row.
+    /// Each tally's [revision](makeup), with every pending input.
+    pub revisions: Revisions,
+    /// The last season that it has left, if it knows that one's last row.
     pub closed: Option<ClosedSeason>,
-    /// No pending total is of a later season than this.
-    pub last_total_season: u32,
+    /// No pending total or correction is of a later season than this.
+    pub last_pending_season: u32,
     /// The places of the dropped totals that it may still list.
     pub listed_totals: Vec<u64>,
+    /// What each tally is made of, with every pending input.
+    #[serde(with = "by_field")]
+    pub makeups: [Makeup; MAX_FIELDS],
+    /// The keys that it lacks and must still guard against.
+    pub forgotten: Option<Box<Forgotten>>,
+    /// What it has taken over from another copy, since its last gap.
+    pub inherited: Option<Box<Inherited>>,
+    /// The last run that it entered before it knew of a later season than its own.
+    pub entered_in_season: Option<Run>,
+    /// Tells its copies from those of any other log.
+    pub birth: Birth,
+    /// The run that was next at its last write before this start, unless it was empty.
+    #[serde(skip)]
+    pub resumed_from: Option<Run>,
+}
+
+/// A number that a log draws as it begins. It is 0 for one from before format 13.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth(pub u64);
+
+/// It bears on no entry, vote or result.
+impl Hash for Birth {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 /// How one start signs its entries.
@@ -249,11 +279,6 @@ impl Log {
         self.totals[field] = total;
     }
 
-    /// What its pending inputs add to a tally.
-    pub(crate) fn pending(&self, field: usize) -> u32 {
-        self.totals[field].saturating_sub(self.base[field])
-    }
-
     pub(crate) fn place_of(&self, field: &str) -> Option<usize> {
         self.fields.iter().position(|it| it.name == field)
     }
@@ -261,6 +286,11 @@ impl Log {
     /// The totals, by the places of `fields`.
     pub(crate) fn totals_of(&self, fields: &[Field]) -> Values {
         rearranged(&self.totals, &places(&self.fields, fields))
+    }
+
+    /// The same of the base.
+    fn base_of(&self, fields: &[Field]) -> Values {
+        rearranged(&self.base, &places(&self.fields, fields))
     }
 
     /// Fails if `fleet` cannot hold its inputs.
@@ -286,15 +316,18 @@ impl Log {
             &mut self.totals,
             &mut self.earlier_totals,
             &mut self.entry,
-            &mut self.of_next_season,
+            &mut self.revisions.0,
         ]
         .into_iter()
         .chain(self.closed.as_mut().map(|it| &mut it.values))
+        .chain(self.forgotten.as_mut().map(|it| &mut it.amounts))
+        .chain(self.inherited.as_mut().map(|it| &mut it.values))
         {
             *values = rearranged(values, &places);
             clear(values, fields, FieldKind::Memo);
         }
         self.readings = rearranged(&self.readings, &places);
+        self.makeups = rearranged(&self.makeups, &places);
         self.fields = fields.to_vec();
     }
 }

@@ -1,7 +1,9 @@
 //! What a start saves of the copy of the log that it does not take.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 
+use super::forgotten::Inherited;
 use super::records::{Logged, Session, State};
 use super::{Gap, Log, Stamp};
 use crate::storage::lineage::Lineage;
@@ -43,6 +45,10 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
         log.len += 1;
     }
     if !write.is_empty() {
+        if other_log.forgotten.is_none() {
+            let (season, values) = (other_log.season, other_log.base_of(&log.fields));
+            log.inherited = Some(Box::new(Inherited { season, values }));
+        }
         write.push(encode(Record::Log, &(lineage, log)));
     }
     Ok(write)

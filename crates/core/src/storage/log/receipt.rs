@@ -14,7 +14,7 @@ use super::standing::Standing;
 use crate::snapshot::claim::{Salt, next_salt};
 use crate::snapshot::rows::{Name, RowSalt};
 use crate::wire::mix::mix;
-use crate::{Change, MAX_FIELDS, Run, Stamp};
+use crate::{Change, Run, Stamp};
 
 /// No term is this late. A client may check a receipt's grammar, so all that follows the number is
 /// written as marks are, in ascending order.
@@ -27,7 +27,6 @@ const BODY: u64 = 5;
 const SEEN: u64 = 6;
 const TAKER: u64 = 7;
 const SEASON: u64 = 8;
-const COVER: u64 = 9;
 
 /// Below those lie the lengths of leaps. One that is cut short only dates its input earlier.
 const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
@@ -35,14 +34,8 @@ const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
 /// And below those, the seasons that stations were in.
 const DATED_IN: core::ops::Range<u64> = 4_400_000_000..LEAPS.start;
 
-/// And then the digests of rows.
-const ROWS: core::ops::Range<u64> = 4_300_000_000..DATED_IN.start;
-
 /// A receipt has at most twice so many marks of each kind, and so fits a request.
 const MARKS_KEPT: usize = 16;
-
-/// Each field's share of the values of [`COVER`].
-pub(crate) const MOST_COVER: u64 = SPAN / MAX_FIELDS as u64;
 
 /// Names one input for good. No other has it, whatever becomes of the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,15 +78,10 @@ pub struct Receipt {
 pub(crate) struct Clues {
     /// The digest of its field and its change.
     pub body: Option<u64>,
-    /// The digests of readings that came before it, which its run may not show, in ascending order.
+    /// The digests of readings and totals that came before it, which its run may not show, in ascending order.
     pub seen: Vec<u64>,
-    /// In a date: the season that had begun, if the rover had yet to commit a run of it. With a number: one
-    /// whose first commit came after the first sending, and before any run had counted the input.
+    /// With a number: a season whose first commit came after the first sending, and before any run had counted the input.
     pub season: Option<u64>,
-    /// With that: each tally's place, and how much of it went on into that season, if any did.
-    pub covers: Vec<(u64, u64)>,
-    /// A tally's second, greater cover holds only if the old season's last row has this digest.
-    pub last_row: Option<u64>,
     /// The season that its station was in, which the run does not show if that had missed an epoch.
     /// Dates and corrections have it.
     pub dated_in: Option<u32>,
@@ -286,22 +274,11 @@ impl Receipt {
             .chain(self.clues.seen.iter().map(|it| (SEEN, it)))
             .chain(self.clues.taker.iter().map(|it| (TAKER, it)))
             .chain(self.clues.season.iter().map(|it| (SEASON, it)));
-        let covers = self
-            .clues
-            .covers
-            .iter()
-            .map(|(at, it)| (COVER, at * MOST_COVER + it));
-        let low = low.map(|(kind, &value)| (kind, value)).chain(covers);
-        let low = low.map(|(kind, value)| (kind * SPAN + value, true));
+        let low = low.map(|(kind, &value)| (kind * SPAN + value, true));
         let leap = (self.clues.leap > 0).then_some((LEAPS.start + self.clues.leap, true));
         let dated_in = (self.clues.dated_in).map(|it| (DATED_IN.start + u64::from(it), true));
         let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
-        let last_row = self.clues.last_row.map(|it| (ROWS.start + it, true));
-        parts
-            .chain(dated_in)
-            .chain(last_row)
-            .chain(self.marks.clone())
-            .collect()
+        parts.chain(dated_in).chain(self.marks.clone()).collect()
     }
 
     fn read_part(&mut self, part: &str) -> Option<()> {
@@ -312,9 +289,7 @@ impl Receipt {
                 (BODY, digest) => self.clues.body = Some(digest),
                 (SEEN, digest) => self.clues.seen.push(digest),
                 (SEASON, season) => self.clues.season = Some(season),
-                (COVER, it) => self.clues.covers.push((it / MOST_COVER, it % MOST_COVER)),
                 (TAKER, term) => self.clues.taker = Some(term),
-                _ if ROWS.contains(&number) => self.clues.last_row = Some(number - ROWS.start),
                 _ if DATED_IN.contains(&number) => {
                     self.clues.dated_in = Some((number - DATED_IN.start) as u32)
                 }
@@ -346,10 +321,6 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
         Change::Total { total, .. } => (4, total),
     };
     mix(hash_key(field), kind << u32::BITS | u64::from(value)) % SPAN
-}
-
-pub(crate) fn digest_of_row(run: Option<Run>) -> u64 {
-    crate::snapshot::count(run) % (ROWS.end - ROWS.start)
 }
 
 pub(crate) fn digest_of_number(number: InputNumber) -> u64 {

@@ -46,7 +46,13 @@ pub struct Logged {
     /// If the clock of its `since` was not proven: the earliest run that can truly have been the next.
     pub earliest: Option<Run>,
     /// The season that the log was in as it took the input. Its runs do not show that at a stray rover.
+    /// A correction that came just before the first commit of a season has that one.
     pub season: Option<u32>,
+    /// For a total, the [revision](super::makeup) that it goes on from.
+    pub revision: u32,
+    /// If it came while the log could not tell whether it had lost keys, and did not say that it was a resend:
+    /// the earliest that its key can have been sent. A dropped one has that only if a row may have such a sending.
+    pub key_since: Option<Stamp>,
 }
 
 /// Whether an input is still held.
@@ -316,7 +322,10 @@ impl Log {
         let end = self.len.saturating_sub(kept);
         for place in self.keyless_from..end.min(self.keyless_from + most) {
             if let Some(logged) = self.get(place, edit)?.filter(|it| !it.is_dropped()) {
-                if logged.due >= before || Some(logged.due) > self.row.run {
+                // Nobody asks after a total by its place.
+                let is_young =
+                    logged.due >= before && !matches!(logged.change, Change::Total { .. });
+                if is_young || Some(logged.due) > self.row.run {
                     break;
                 } else if logged.key == Key::None {
                     edit.erase(Record::Input(place));
@@ -345,6 +354,15 @@ impl Logged {
     pub(super) fn first_sent(&self) -> Stamp {
         let run = self.earliest.unwrap_or(self.since.run).min(self.given.run);
         Stamp { epoch: 0, run }
+    }
+
+    /// The only season that may count it, if it is a total or a correction.
+    pub(super) fn own_season(&self) -> Option<u32> {
+        match self.change {
+            Change::Total { season, .. } => Some(season),
+            Change::Subtract(_) => self.season,
+            Change::Add(_) | Change::Set(_) | Change::Clear => None,
+        }
     }
 
     pub(crate) fn is_dropped(&self) -> bool {
@@ -395,6 +413,8 @@ mod tests {
                     state: State::Held,
                     earliest: None,
                     season: None,
+                    revision: 0,
+                    key_since: None,
                 };
                 edit.set(Record::Input(place), &input);
                 if let Some(hash) = input.key.hash() {

@@ -3,15 +3,17 @@
 //! A station hands that out as a [`Resend`]: in its status, for an input that is first sent now, and
 //! with the fate `lost`. A client copies it into its request, and works nothing out.
 
+use alloc::boxed::Box;
+
 use serde::{Deserialize, Serialize};
 
+use super::Stamp;
 use super::keeper::Keeper;
 use super::key::hash_key;
-use super::receipt::{MOST_COVER, digest_of_number, digest_of_row};
+use super::receipt::digest_of_number;
 use super::records::Given;
-use super::{Log, Stamp};
 use crate::snapshot::count;
-use crate::{FieldKind, Input, Receipt, Run};
+use crate::{Input, Receipt, Run};
 
 /// Fields to add to an input whenever it is sent again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,20 +35,6 @@ impl Keeper {
         let mut date = Receipt::sent(Stamp { epoch, run });
         date.set_since(Stamp { epoch, run }, Some(next_run));
         date.clues.dated_in = Some(season);
-        if self.log.season < self.fleet.season() {
-            date.clues.season = Some(self.fleet.season().into());
-            for (at, field) in self.log.fields.iter().enumerate() {
-                let [sure, most] = [self.sure_to_go_on(at), self.log.pending(at)]
-                    .map(|it| (at as u64, u64::from(it).min(MOST_COVER - 1)));
-                let may_be_more = sure < most && self.standing.term().is_some();
-                if field.kind == FieldKind::Tally && may_be_more {
-                    date.clues.covers.extend([sure, most]);
-                    date.clues.last_row = Some(digest_of_row(self.log.row.run));
-                } else if field.kind == FieldKind::Tally && sure.1 > 0 {
-                    date.clues.covers.push(sure);
-                }
-            }
-        }
         let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
         for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
             if let Err(at) = date.clues.seen.binary_search(&digest) {
@@ -58,22 +46,6 @@ impl Keeper {
             epoch,
             date: Some(date),
         }
-    }
-
-    /// How much of what is pending in `field` the old season cannot have counted. A claimant's log may be old,
-    /// and an owner may have missed the commit of a run that it entered.
-    fn sure_to_go_on(&self, field: usize) -> u32 {
-        let (log, epoch) = (&self.log, self.fleet.epoch());
-        let unentered = match (log.stints.first(), log.stints.last()) {
-            _ if self.standing.term().is_none() => 0,
-            (Some(first), Some(last)) if first.epoch == last.epoch && last.epoch < epoch => {
-                log.totals[field].saturating_sub(log.entry[field])
-            }
-            (Some(first), _) if first.epoch < epoch => 0,
-            _ => u32::MAX,
-        };
-        log.pending(field)
-            .min(unentered.max(log.of_next_season[field]))
     }
 
     /// For an input that is `lost`. The row lacks it, but any later row may have a sending by another
@@ -92,6 +64,14 @@ impl Keeper {
 }
 
 impl Input {
+    /// Says that no lost log has had its key, by the `resend` that the station gives now. Only a tally's needs that.
+    pub fn with_new_key(mut self, resend: Option<Resend>) -> Self {
+        if self.key.is_some() && self.change.amount().is_some() && self.date.is_none() {
+            self.date = resend.and_then(|it| it.date.map(Box::new));
+        }
+        self
+    }
+
     /// What to ask for its fate with, if an earlier sending may have been taken. It is sent `now`.
     pub fn stand_in(&self, now: Stamp) -> Receipt {
         let first = || {
@@ -162,24 +142,17 @@ impl Input {
         receipts.filter_map(|it| it.clues.dated_in).min()
     }
 
-    /// Whether its date shows that it takes `amount` from inputs that the season of `log` had in `field` by then.
-    pub(super) fn corrects(&self, log: &Log, field: usize, amount: u32) -> bool {
-        let Some(clues) = self.date.as_ref().map(|it| &it.clues) else {
-            return false;
-        };
-        let last_row = (log.last_rows.iter().copied()).rfind(|&it| Some(it) < log.season_from);
-        let has_all_gone_on = clues.last_row == Some(digest_of_row(last_row))
-            && log.gaps.iter().all(|it| it.row.run <= last_row);
-        let covers = clues.covers.iter().filter(|it| it.0 == field as u64);
-        let cover = if has_all_gone_on {
-            covers.max()
-        } else {
-            covers.min()
-        };
-        clues.season == Some(log.season.into()) && cover.is_some_and(|it| it.1 >= amount.into())
+    /// If it has a key and does not say that it is a resend: the earliest that it can have been sent, if that is
+    /// before `now`. The run of a wait is no date for that.
+    pub(super) fn key_since(&self, now: Stamp) -> Option<Stamp> {
+        let date = self.date.as_ref().filter(|it| it.epoch.is_some());
+        let date = date.map(|it| it.since().not_before(it.leap()));
+        let is_first = self.key.is_some() && self.since(now).is_none() && self.replaces.is_none();
+        let since = date.filter(|it| it.run <= now.run).unwrap_or_default();
+        (is_first && date != Some(now)).then_some(since)
     }
 
-    /// Whether the station had that `reading` before it. A receipt says so best, since a process that resumed
+    /// Whether the station had that `reading` or total before it. A receipt says so best, since a process that resumed
     /// from it may have a later date.
     pub(super) fn has_seen(&self, reading: Given) -> bool {
         let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());

@@ -1,5 +1,6 @@
 //! Running totals. One says that a season's tally is at least so much, so it may come any number of times,
-//! in any order, to any log. It needs no key, no date and no receipt: the row's value tells its fate.
+//! in any order, to any log. It needs no key, no date and no receipt: the row's value tells its fate. It is
+//! taken only at the [revision](super::makeup) of the tally that it names.
 
 use alloc::vec::Vec;
 use core::cmp::Ordering;
@@ -49,6 +50,18 @@ pub struct TotalReport {
     pub run: Option<Run>,
 }
 
+impl TotalReport {
+    /// That of a total which nothing is known to have counted.
+    pub fn waiting(tally: u32) -> Self {
+        TotalReport {
+            fate: TotalFate::Waiting,
+            tally,
+            counted: 0,
+            run: None,
+        }
+    }
+}
+
 impl Log {
     /// What `season` counted in `field`, if it is over and the log saw its last row.
     pub(super) fn closed_tally(&self, season: u32, field: usize) -> Option<(Option<Run>, u32)> {
@@ -65,15 +78,27 @@ impl Log {
         }
     }
 
-    /// How `field` stands against a `total` of `season`, by the runs before `open_run`.
+    /// The answer to a total that does not name the revision of `field`.
+    pub(super) fn refuse_revision(&self, field: usize) -> Refusal {
+        Refusal::TallyChanged {
+            tally: self.totals[field],
+            revision: self.revisions.0[field],
+        }
+    }
+
+    /// How `field` stands against a `total` of `season` and `revision`, by the runs before `open_run`.
     pub(super) fn report_total(
         &self,
         field: usize,
         (season, total): (u32, u32),
+        revision: u32,
         open_run: Run,
     ) -> Result<TotalReport, Refusal> {
         let (tally, (run, counted)) = match season.cmp(&self.season) {
             Ordering::Greater => (total, (None, 0)),
+            Ordering::Equal if revision != self.revisions.0[field] => {
+                return Err(self.refuse_revision(field));
+            }
             Ordering::Equal => (self.totals[field], (self.row.run, self.base[field])),
             Ordering::Less => match self.closed_tally(season, field) {
                 Some((run, counted)) if counted >= total => (counted, (run, counted)),
@@ -131,11 +156,13 @@ impl Log {
         listed.len() as u64
     }
 
-    /// Stops listing each dropped total that is no greater than this `total` of `season`, which `field` has taken.
+    /// Stops listing each dropped total of `season` that this `total` of `field` makes up for: it is no greater,
+    /// or of another `revision`.
     pub(super) fn settle_totals(
         &mut self,
         field: &str,
         (season, total): (u32, u32),
+        revision: u32,
         edit: &mut Edit,
     ) -> Result<(), StoreError> {
         for place in core::mem::take(&mut self.listed_totals) {
@@ -146,7 +173,10 @@ impl Log {
                 Change::Total {
                     season: own,
                     total: less,
-                } if listed.field == field && own == season && less <= total => {
+                } if listed.field == field
+                    && own == season
+                    && (less <= total || listed.revision != revision) =>
+                {
                     self.settle(place, edit)?
                 }
                 _ => self.listed_totals.push(place),

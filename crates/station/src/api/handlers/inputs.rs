@@ -24,15 +24,16 @@ impl Handlers {
             }
             failure
         })?;
-        let look = || {
-            let inquiry = Records::of(&self.shared).inquiry();
-            Ok(inquiry.total(&input.field, total.season, total.total)?)
-        };
-        // A gap may drop it, and its writer must then send it again.
-        let has_news = |it: &TotalReport| it.fate == TotalFate::Counted || it.tally < total.total;
-        Ok(Response::json(
-            &self.watch_fate(wait, look, has_news).await?,
-        ))
+        let look =
+            || match Records::of(&self.shared).inquiry().total(&input) {
+                // The station has taken it, so only its next sending is refused.
+                Err(Refusal::TallyChanged { tally, .. }) => Ok((TotalReport::waiting(tally), true)),
+                // A gap may drop it, and its writer must then send it again.
+                report => Ok(report
+                    .map(|it| (it, it.fate == TotalFate::Counted || it.tally < total.total))?),
+            };
+        let (report, _) = self.watch_fate(wait, look, |&(_, is_news)| is_news).await?;
+        Ok(Response::json(&report))
     }
 
     pub(super) async fn submit(&self, input: Input) -> Answer {
@@ -58,7 +59,7 @@ impl Handlers {
         })
     }
 
-    /// Gives a client the receipt to ask with, if an earlier sending of its `input` may count.
+    /// Tells a client how to go on, if an earlier sending of its `input` may count.
     fn with_stand_in(&self, mut failure: Failure, input: &Input) -> Failure {
         let is = |cause: Cause| failure.problem.error == cause.to_string();
         if is(Cause::Unsettled) || is(Cause::Busy) && input.unanswered.is_some() {
@@ -66,6 +67,8 @@ impl Handlers {
             let (epoch, next_run) = (status.epoch, status.time.map(|it| it.next_run()));
             failure.problem.receipt =
                 next_run.map(|run| input.stand_in(Stamp { epoch, run }).into());
+        } else if is(Cause::Undated) {
+            failure.problem.resend = self.shared.lock().node.resend().map(Box::new);
         }
         failure
     }
@@ -76,12 +79,14 @@ impl Handlers {
             self.confirm_run_if_due().await?;
         }
         self.shared.update(|state| {
-            let first_run = state.shut_out.as_ref().map(|it| it.first_run);
+            // A change that no run has committed may come late, or never.
+            let is_committed = state.changes.committed().is_some();
+            let first_run = (state.shut_out.as_ref())
+                .filter(|_| is_committed)
+                .map(|it| it.first_run);
             let season = state.identity.fleet.season();
-            let next = state
-                .pending
-                .as_ref()
-                .filter(|it| it.fleet.season() > season);
+            let next =
+                (state.pending.as_ref()).filter(|it| is_committed && it.fleet.season() > season);
             let input = input.new_season_from(next.map(|it| it.first_run()));
             let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
@@ -136,7 +141,9 @@ impl Handlers {
         let state = self.shared.lock();
         let shut_out = match refusal {
             Refusal::ShutOut => state.shut_out.as_ref(),
-            Refusal::NoTimeLock => state.shut_out_of_next_run(),
+            Refusal::NoTimeLock => {
+                (state.shut_out_of_next_run()).filter(|_| state.changes.committed().is_some())
+            }
             _ => None,
         };
         shut_out.map_or(refusal.into(), |it| Cause::ShutOut.because(it))

@@ -1,0 +1,120 @@
+//! The keys that went with another log. Only a date tells a repeat of one from a new key, so for as long as keys
+//! are promised, the log takes no undated input that the row may have.
+
+use alloc::boxed::Box;
+
+use serde::{Deserialize, Serialize};
+
+use super::follow::Sight;
+use super::keeper::Keeper;
+use super::makeup::Makeup;
+use super::standing::Standing;
+use super::{Log, Stamp};
+use crate::algorithms::{Values, by_field};
+use crate::{Change, FieldKind, Run};
+
+/// What the gaps of the last day may hold.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// The commit that showed the last of them.
+    pub noticed: Run,
+    /// When its keys were sent.
+    pub lapse: Lapse,
+    /// No addition whose key is gone was greater. With the greatest number, corrections may be among them.
+    /// For a reading, any but 0 says that it has been set.
+    #[serde(with = "by_field")]
+    pub amounts: Values,
+}
+
+/// The tallies of another copy of the log, whose keys this one has taken over.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct Inherited {
+    /// Their season.
+    pub season: u32,
+    /// As its last row had them.
+    #[serde(with = "by_field")]
+    pub values: Values,
+}
+
+/// The runs in which a key may have been sent that the station's log lacks. A client whose notes have a sending
+/// from between the two has not lost them along with the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lapse {
+    /// The run that was next at the log's last write before the loss. None if the loss left it empty.
+    pub after: Option<Run>,
+    /// The latest date of such a key.
+    pub until: Stamp,
+}
+
+impl Lapse {
+    /// Whether a sending with this `date` is from within it.
+    pub fn has(self, date: Stamp) -> bool {
+        self.after < Some(date.run) && self.until.covers(date)
+    }
+}
+
+impl Log {
+    /// Notes what the row of a gap may have beyond the log's own. Call it before the log takes that row.
+    pub(super) fn forget_keys(&mut self, sight: &Sight, until: Stamp) {
+        let is_of_season = |season| season == sight.season;
+        let inherited = self.inherited.take().filter(|it| is_of_season(it.season));
+        let earlier = self.forgotten.take().filter(|_| is_of_season(self.season));
+        let (row, mut amounts) = (
+            sight.base(self),
+            earlier.map(|it| it.amounts).unwrap_or_default(),
+        );
+        for (field, amount) in amounts.iter_mut().enumerate().take(self.fields.len()) {
+            let own = self.base[field] * u32::from(is_of_season(self.season));
+            let known = own.max(inherited.as_ref().map_or(0, |it| it.values[field]));
+            *amount = match Makeup::of(sight.makeup(), field) {
+                _ if self.fields[field].kind == FieldKind::Reading => row[field].max(*amount),
+                Makeup::Totals if !sight.has_makeup && row[field] > 0 => u32::MAX,
+                Makeup::Totals => *amount,
+                Makeup::Additions => amount.saturating_add(row[field].saturating_sub(known)),
+                Makeup::Corrected | Makeup::Mixed => u32::MAX,
+            };
+        }
+        let (noticed, after) = (sight.run, self.resumed_from);
+        let lapse = Lapse { after, until };
+        self.forgotten = (amounts != Values::default()).then(|| {
+            Box::new(Forgotten {
+                noticed,
+                lapse,
+                amounts,
+            })
+        });
+    }
+
+    /// Whether the row may have this `change` to `field`, under a key from `since` on that the log lacks.
+    pub(super) fn may_have_forgotten(&self, since: Stamp, field: usize, change: Change) -> bool {
+        let forgotten = self
+            .forgotten
+            .as_ref()
+            .filter(|_| self.is_within_watermark(since));
+        forgotten.is_some_and(|it| match change {
+            Change::Add(amount) => (1..=it.amounts[field]).contains(&amount),
+            Change::Subtract(_) => it.amounts[field] == u32::MAX,
+            Change::Set(_) | Change::Clear | Change::Total { .. } => false,
+        })
+    }
+}
+
+impl Keeper {
+    /// When any key that it lacks was sent. One that has yet to recover may turn out to lack some from before it
+    /// started, which was in `started` if it has yet to save that.
+    pub fn lapse(&self, started: Option<Run>) -> Option<Lapse> {
+        let Standing::Claimant {
+            since, term: None, ..
+        } = self.standing
+        else {
+            return self.log.forgotten.as_ref().map(|it| it.lapse);
+        };
+        let epoch = match self.is_newcomer() {
+            true => self.log.joined - 1,
+            false => self.fleet.epoch(),
+        };
+        let (after, run) = (self.log.resumed_from, since.or(started).unwrap_or(0));
+        let until = Stamp { epoch, run };
+        Some(Lapse { after, until })
+    }
+}

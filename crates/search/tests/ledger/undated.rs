@@ -1,0 +1,82 @@
+//! Keys that come with no date, and refusals that must stay final.
+
+use crate::*;
+
+fn sample() -> Input {
+    by(5).key("k")
+}
+
+#[test]
+fn an_undated_key_counts_once_whenever_it_comes_to_a_log_that_has_lost_it() {
+    for (runs, is_image) in [(0, false), (2, false), (0, true), (2, true)] {
+        let mut fleet = Fleet::new();
+        let image = is_image.then(|| fleet.0[X].store.clone());
+        fleet.offer_as_it_is(sample()).unwrap();
+        assert_eq!(fleet.play(1), 105);
+        fleet.put_back(X, &image.unwrap_or_default(), Lost);
+        (0..runs).for_each(|_| _ = fleet.play(1));
+        let answer = fleet.offer_as_it_is(sample());
+        assert_eq!(fleet.play(3), 105);
+        match answer {
+            // It could not tell yet that it had lost anything.
+            Ok(ack) => assert!(runs == 0 && fleet.is_in_doubt(&ack.receipt)),
+            Err(refusal) => assert_eq!(refusal, Refusal::Undated),
+        }
+        fleet.offer(by(7).key("new")).unwrap();
+        assert_eq!(fleet.play(1), 112);
+    }
+}
+
+#[test]
+fn a_date_from_before_the_loss_does_not_pass_for_that_of_a_new_key() {
+    let mut fleet = Fleet::new();
+    let dated = sample().with_new_key(fleet.0[X].node.resend());
+    fleet.offer_as_it_is(dated.clone()).unwrap();
+    fleet.play(1);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert_eq!(fleet.offer_as_it_is(dated), Err(Refusal::Undated));
+}
+
+#[test]
+fn an_undated_key_is_taken_if_the_row_is_too_small_to_have_it() {
+    for (correction, answer) in [(0, Ok(())), (-500, Err(Refusal::Undated))] {
+        let mut fleet = Fleet::new();
+        let image = fleet.0[X].store.clone();
+        fleet.add(4 - correction);
+        fleet.add(correction);
+        assert_eq!(fleet.play(1), 104);
+        fleet.put_back(X, &image, Lost);
+        fleet.play(2);
+        assert_eq!(fleet.offer_as_it_is(sample()).map(drop), answer);
+    }
+}
+
+#[test]
+fn undated_keys_are_taken_again_after_a_day_or_in_a_new_season() {
+    for is_new_season in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.wipe(Lost);
+        fleet.play(2);
+        let day = 86_400_000_000_000_u64.div_ceil(fleet.0.fleet().timing().period_ns);
+        match is_new_season {
+            true => fleet.new_season(),
+            false => _ = fleet.play(day as usize - 1),
+        }
+        assert_eq!(fleet.offer_as_it_is(sample()), Err(Refusal::Undated));
+        fleet.play(2);
+        fleet.offer_as_it_is(sample()).unwrap();
+    }
+}
+
+#[test]
+fn a_refused_correction_stays_refused_though_the_tally_grows_and_the_store_is_lost() {
+    let (mut fleet, correction) = (Fleet::new(), by(-500).key("k"));
+    let refusal = fleet.offer(correction.clone()).unwrap_err();
+    fleet.add(1000);
+    fleet.wipe(Kept);
+    assert_eq!(fleet.play(2), 1100);
+    assert_eq!(fleet.offer(correction), Err(refusal));
+    fleet.offer(by(-50).key("k")).unwrap();
+    assert_eq!(fleet.play(1), 1050);
+}

@@ -1,0 +1,58 @@
+//! Works out from a log's inputs what each tally is made of, which no earlier format noted.
+
+use anyhow::Result;
+use quiet_mesh_core::layout::{Forgotten, Lineage, Log, Logged, State};
+use quiet_mesh_core::{Change, FieldKind, Fleet, Lapse, MAX_FIELDS, Record, StationId};
+
+use crate::records::Records;
+
+pub(super) fn convert(records: &mut Records, _: &Fleet, _: StationId) -> Result<()> {
+    let Some(bytes) = records.0.get(&Record::Log.key()) else {
+        return Ok(());
+    };
+    let (lineage, mut log): (Lineage, Log) = Record::Log.decode(bytes)?;
+    log.revisions = Default::default();
+    for (field, last) in log.fields.iter().zip(&mut log.readings) {
+        last.take_if(|_| field.kind == FieldKind::Tally);
+    }
+    let last_closed = (log.last_rows.iter().copied()).rfind(|&it| Some(it) < log.season_from);
+    let inputs = Record::Input(0).key()..Record::Input(log.len).key();
+    let mut tallies = [0_u32; MAX_FIELDS];
+    for (&(_, place), bytes) in records.0.range(inputs) {
+        let input: Logged = Record::Input(place).decode(bytes)?;
+        let field = log.fields.iter().position(|it| it.name == input.field);
+        let is_in_tally =
+            Some(input.due) > last_closed && !matches!(input.state, State::Dropped { .. });
+        let Some(field) = field.filter(|_| is_in_tally) else {
+            continue;
+        };
+        let before = tallies[field];
+        tallies[field] = match input.change {
+            Change::Add(amount) => before.saturating_add(amount),
+            Change::Subtract(amount) => before.saturating_sub(amount),
+            Change::Total { season, total } if season == log.season => {
+                log.readings[field] = Some(input.given);
+                before.max(total)
+            }
+            _ => continue,
+        };
+        log.note_change(field, before, input.change, input.number);
+    }
+    log.forgotten = forgotten(&log).map(Box::new);
+    records.put(13, Record::Log.key(), &(lineage, log));
+    Ok(())
+}
+
+/// The last gap may have any key. The station stops guarding against those at its first write, if that is a day ago.
+fn forgotten(log: &Log) -> Option<Forgotten> {
+    let gap = log.gaps.last().filter(|it| it.row.run >= log.season_from)?;
+    let after = gap.after.map(|it| it + 1);
+    Some(Forgotten {
+        noticed: gap.row.run?,
+        lapse: Lapse {
+            after,
+            until: log.watermark?,
+        },
+        amounts: std::array::from_fn(|it| if it < log.fields.len() { u32::MAX } else { 0 }),
+    })
+}
