@@ -75,3 +75,11 @@ fn a_third_timetable_spares_both_before_it_while_there_is_room_and_else_the_last
         assert_eq!(third.is_silent_during(&first), has_room);
     }
 }
+
+#[test]
+fn a_wait_for_a_long_period_lasts_until_its_first_run() {
+    let fleet = crate::field::in_the_field();
+    fleet.change_scenario(|it| it.class.period_s *= 24);
+    let (told, _) = fleet.change_while_playing(2, "apply fleet mesh --wait");
+    assert_eq!(told["stage"], "in-force");
+}

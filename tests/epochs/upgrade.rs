@@ -229,3 +229,12 @@ fn a_fenced_fleet_of_0_9_0_goes_on_in_mid_chain_and_those_that_were_away_catch_u
                 .contains(&21.into())
     });
 }
+
+/// Release 0.14.0 planned it for 12 rovers with `--radio sx1262-fsk --period 20`, so a run takes half its period.
+#[test]
+fn a_change_of_the_roster_keeps_the_timetable_of_an_earlier_release() {
+    let fleet = Fleet::unpacked("fenced-fleet-of-0.14.0");
+    fleet.make("next", "fleet", 9, "--over-the-air --retire 5");
+    let [was, is] = ["fleet", "next"].map(|it| fleet.roster(it));
+    assert!(!is.is_out_of_step_with(&was));
+}

@@ -93,6 +93,7 @@ fn a_rover_that_has_erased_its_keys_on_a_wrong_clock_comes_back_with_an_announce
         wait_until(|| crate::erasure::keys_of(fleet, 3, 0).run() == 903);
     });
     fleet.switch_on(3);
+    fleet.await_words_of_rover("has seen run 903");
     fleet.announce(6, "");
     fleet.copy("next/announcement", "announcement");
     fleet.refuses(

@@ -125,7 +125,7 @@ impl EpochDifference {
 }
 
 /// The stations that both fences have, in different places.
-fn moved_relays(last: &Roster, next: &Roster) -> Vec<StationId> {
+pub(super) fn moved_relays(last: &Roster, next: &Roster) -> Vec<StationId> {
     let [was, is] = [last, next].map(|it| it.fence.iter().flat_map(|it| &it.stations));
     let moved =
         is.filter(|it| (was.clone()).any(|old| old.id == it.id && old.place() != it.place()));

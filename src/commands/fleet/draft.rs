@@ -15,6 +15,7 @@ use super::handover::hand_over;
 use super::hiding::check_hiding;
 use super::kept::{keep, keep_spots};
 use super::outcome::{Outcome, Stage};
+use super::places::{check_fence_outlives_survey, check_keeps_surveys};
 use super::repeats::asked;
 use super::request::Request;
 use super::service::{LostService, less_the_retired};
@@ -77,6 +78,10 @@ impl Draft {
         roster.is_theft = matches!(change, Change::Stolen { .. });
         roster.schedule(roster.first_run, 0, &parent.roster);
         via.check_stays_in(&roster)?;
+        check_fence_outlives_survey(&roster, via)?;
+        if matches!(change, Change::Apply { .. }) {
+            check_keeps_surveys(&roster, via, folders)?;
+        }
         let whole = trial_announcement(parent, &roster, edit.site.as_ref(), &edit.changes)?;
         let fleet = parent.roster.fleet(via.catalog)?;
         let runs = Allowance::of(&fleet, parent.abridged(&whole).len() as u16).runs;

@@ -129,7 +129,7 @@ impl Edit {
 
     fn scenario(&mut self) -> Result<&mut Kept> {
         self.after.as_mut().filter(|it| !it.is_stale).context(
-            "this change needs the fleet's floor, and these folders have no scenario of its present fence: give that with --scenario. The folder that made the last move has it",
+            "this change needs the fleet's floor, and these folders have no scenario of its present fence: give that with --scenario. The folder that last changed the fence has it",
         )
     }
 

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use super::ground::NewGround;
 
+const VIA_A_THEFT: &str = "The folder of any running station that takes part in runs. With --no-wait and none, the theft is only signed, to be carried to one";
+
 #[derive(Debug, clap::Subcommand)]
 #[command(after_help = "An ID is an id or a name. If it could be either, write id:3 or name:3.")]
 pub enum Change {
@@ -27,6 +29,7 @@ pub enum Change {
         id: String,
     },
     /// Shut a station's hardware out, and wait until that is in force. A rover retires, and a relay's place waits for new hardware
+    #[command(mut_arg("via", |it| it.required(false).required_unless_present("no_wait").help(VIA_A_THEFT)))]
     Stolen {
         #[command(flatten)]
         fleet: Target,
@@ -109,8 +112,8 @@ pub struct Target {
     /// The folder that `provision` wrote, or a copy of any age. Each change adds an epoch-N to it
     pub fleet: PathBuf,
     /// The folder of any running station that takes part in runs
-    #[arg(long, value_name = "FOLDER")]
-    pub via: PathBuf,
+    #[arg(long, value_name = "FOLDER", required = true)]
+    pub via: Option<PathBuf>,
     /// The fleet's present scenario, if FLEET lacks it
     #[arg(long, value_name = "DIR")]
     pub scenario: Option<PathBuf>,
@@ -130,7 +133,7 @@ pub struct Target {
 
 impl Target {
     pub(super) fn via(&self) -> &Path {
-        &self.via
+        (self.via.as_deref()).expect("only a theft that is signed apart has none")
     }
 }
 

@@ -5,6 +5,7 @@ use quiet_mesh_core::Catalog;
 use quiet_mesh_core::change::Refusal;
 use quiet_mesh_station::{OperatorFolders, note_in_force};
 
+use super::apart::sign_theft;
 use super::field::Change;
 use super::outcome::{Outcome, Stage};
 use super::request;
@@ -28,6 +29,11 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
         return pursue(change, &mut folders, None, catalog);
     };
     target.wait = !*no_wait && !target.dry_run;
+    if target.via.is_none() {
+        ensure!(!target.dry_run, "a dry run needs --via");
+        let id = Thefts::read(&folders)?.report((name, *joined), None, &folders)?;
+        return sign_theft(id, target, &mut folders, catalog);
+    }
     let via = Via::open(target.via(), &folders, catalog)
         .and_then(|it| it.check_is_with_fleet().map(|()| it));
     let (mut thefts, is_dry) = (Thefts::read_for(target.dry_run, &folders)?, target.dry_run);

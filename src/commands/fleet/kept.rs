@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{Catalog, Role, ScheduleKind, Site, StationId};
 use quiet_mesh_radio::Spot;
 use quiet_mesh_scenario::{FenceDuty, Scenario, Station, Survey};
 use quiet_mesh_station::{
-    Folder, NewEpoch, OperatorFolder, OperatorFolders, Parent, random_secret,
+    Folder, NewEpoch, OperatorFolder, OperatorFolders, Parent, Roster, random_secret,
 };
 
 use crate::commands::plan::output::{unsurveyed, write_unsurveyed};
@@ -20,7 +21,7 @@ pub(super) struct Kept {
     pub survey: Survey,
     /// The relays that no survey has listed at their places.
     pub unsurveyed: Vec<StationId>,
-    /// Whether the fence has moved since, so that the floor may have.
+    /// Whether the fence has moved since, so that the floor may have, or has other settings.
     pub is_stale: bool,
 }
 
@@ -33,10 +34,17 @@ impl Kept {
         catalog: &Catalog,
     ) -> Result<Option<Self>> {
         let mut line = folders.line_of(&parent.roster);
-        let own = line.find_map(|it| Self::read(&path(it), parent, catalog).ok());
+        let own = line.find_map(|it| {
+            let mut kept = Self::read(&path(it), parent, catalog).ok()?;
+            kept.is_stale |= !has_settings_of(it, &parent.roster);
+            Some(kept)
+        });
         match given {
             Some(path) if own.as_ref().is_none_or(|it| it.is_stale) => {
-                Self::read(path, parent, catalog).map(Some)
+                let mut kept = Self::read(path, parent, catalog)?;
+                kept.survey.scenario.fit_fence()?;
+                kept.is_stale |= !are_set_alike(kept.survey.scenario.fence(), &parent.roster);
+                Ok(Some(kept))
             }
             _ => Ok(own),
         }
@@ -93,6 +101,22 @@ impl Kept {
             is_stale,
         })
     }
+}
+
+/// Whether the fence's settings and soundings are still those of that `epoch`. No scenario can take them from a roster.
+fn has_settings_of(epoch: &OperatorFolder, roster: &Roster) -> bool {
+    epoch.roster.serial() == roster.serial()
+        || Roster::load(epoch.path()).is_ok_and(|it| are_set_alike(it.fence, roster))
+}
+
+fn are_set_alike(fence: Option<Fence>, roster: &Roster) -> bool {
+    fence
+        .zip(roster.fence.as_ref())
+        .is_none_or(|(mut it, standing)| {
+            // This follows from the number of rovers.
+            it.design.travel_m = standing.design.travel_m;
+            (&it.design, &it.soundings) == (&standing.design, &standing.soundings)
+        })
 }
 
 /// The scenario as the `epoch` was made from it, or else the operator's copy.

@@ -1,5 +1,6 @@
 //! The commands that make a fleet's keys and carry them to its stations.
 
+mod apart;
 mod changes;
 mod draft;
 mod edit;
@@ -12,6 +13,7 @@ mod hiding;
 mod issue;
 mod kept;
 mod outcome;
+mod places;
 mod provision;
 mod rekey;
 mod repeats;

@@ -19,6 +19,8 @@ use crate::commands::terminal::print;
 pub(super) enum Stage {
     /// A dry run has made nothing.
     Tried,
+    /// No station has been given it.
+    Signed,
     /// The station has the change, and passes it on.
     UnderWay,
     /// The station plays it.
@@ -122,6 +124,7 @@ impl Outcome {
         lines.push(match self.stage {
             Stage::Tried => format!("Nothing has been changed. This would be due with run {first_run}."),
             Stage::UnderWay if self.roster.is_forced => format!("The --via station passes it on as epoch {epoch}. Each that hears of it plays it from run {first_run}."),
+            Stage::Signed => unreachable!("that is told with no station"),
             Stage::InForce => "It is in force at the --via station.".into(),
             Stage::UnderWay => format!(
                 "It is not in force yet. The --via station passes it on as epoch {epoch}, which is due with run {first_run}, within {wait_s} s, if a run commits it by then. `quiet-mesh fleet status` shows when it has begun."

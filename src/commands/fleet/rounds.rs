@@ -31,7 +31,10 @@ pub(super) fn note(roster: &Roster, folders: &OperatorFolders) -> Result<()> {
 }
 
 /// Those that can follow the epoch `in_force`, each with the note or the folder that shows it.
-fn open_rounds(in_force: &Roster, folders: &OperatorFolders) -> Result<Vec<(Roster, PathBuf)>> {
+pub(super) fn open_rounds(
+    in_force: &Roster,
+    folders: &OperatorFolders,
+) -> Result<Vec<(Roster, PathBuf)>> {
     let mut rounds = Vec::new();
     for folder in folders.all() {
         rounds.push((folder.roster.clone(), folder.path().to_owned()));

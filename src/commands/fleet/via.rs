@@ -120,7 +120,7 @@ impl<'a> Via<'a> {
             via.pending = pending.filter(|it| !via.has_outlived(it));
             // The fleet has committed a change that the station has yet to get.
             let named = (via.status.last_commit).filter(|it| it.epoch == via.parent.roster.epoch);
-            let named = named.and_then(|it| it.command).map(|it| it.serial);
+            let named = named.and_then(|it| it.begins()).map(|it| it.serial);
             if named.is_some() && named != via.pending.as_ref().map(Roster::serial) {
                 via.footing = Footing::Apart;
             }
@@ -261,7 +261,7 @@ fn footing(
         });
     };
     if let Some(last) = status.last_commit {
-        let has_named_it = last.command.is_some_and(|it| it.serial == roster.serial());
+        let has_named_it = last.begins().is_some_and(|it| it.serial == roster.serial());
         // A shorter rest counts numbers as runs that the fleet has rested in.
         let is_latest = last.run >= run || has_named_it && run < roster.first_run;
         if is_latest {

@@ -92,6 +92,7 @@ impl Changeover {
             holdings: Holdings {
                 in_force,
                 is_newcomer: courier.as_ref().is_some_and(Courier::withholds),
+                is_unproven: false,
                 pending: None,
                 named: None,
             },

@@ -61,6 +61,8 @@ pub struct Holdings {
     pub in_force: Serial,
     /// Whether its hardware came with that epoch, which the fleet may never have begun.
     pub is_newcomer: bool,
+    /// Whether that epoch went by hand, and so began by the clock, and the station has seen no run commit in it.
+    pub is_unproven: bool,
     /// The one that may follow.
     pub pending: Option<Pending>,
     /// The one that its last proposal names.
@@ -120,6 +122,8 @@ impl Holdings {
         let follows = match source {
             // It takes a rival of its own epoch only to know that it is shut out.
             Source::Beacon if self.is_newcomer => true,
+            // The fleet may have gone on without that round, and nothing is undone by leaving it.
+            Source::Visit if self.is_unproven => true,
             _ if standing == Standing::Offered => new.ancestors.end_in(self.in_force),
             _ => !new.ancestors.leave_out(self.in_force),
         };

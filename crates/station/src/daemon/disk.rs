@@ -117,6 +117,10 @@ impl Disk {
             );
         }
         drop(self.last_run.write(run));
+        let (identity, decided) = shared.update(|it| (it.identity.clone(), it.node.last_commit()));
+        if decided.is_some_and(|it| it.epoch == identity.fleet.epoch()) {
+            identity.note_commit();
+        }
         self.note_last_seen(shared);
     }
 

@@ -203,6 +203,7 @@ impl<'a> Epochs<'a> {
         let holdings = Holdings {
             in_force: self.in_force.serial(),
             is_newcomer: self.in_force.is_newcomer(),
+            is_unproven: self.in_force.is_unproven(),
             pending: self.pending(),
             named,
         };

@@ -119,9 +119,10 @@ impl Epochs<'_> {
                 keys.take_ratchet(ratchet, times, true);
                 return Ok(true);
             }
-            // The station could not open this announcement a second time.
+            // The station could not open this announcement a second time. But two computers' dates prove nothing
+            // by themselves: only a radio that is behind the keys shows that one of its times was wrong.
             ensure!(
-                clock == RadioClock::Believed && !is_stuck,
+                clock != RadioClock::Behind && !is_stuck,
                 "a wrong clock has made this station erase its keys beyond run {}: give it epoch {} with `rekey --catch-up`, with the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
                 roster.first_run,
                 roster.epoch

@@ -31,6 +31,8 @@ pub(crate) struct Ledger {
     pub calendars: Vec<Calendar>,
     /// The ids whose present hardware was made for a theft.
     pub spares: BTreeSet<StationId>,
+    /// The ids that could be taken for a name which some copies of the operator's folder lack.
+    pub numbers_in_names: BTreeSet<StationId>,
 }
 
 impl Ledger {
@@ -71,6 +73,6 @@ impl Ledger {
 
     /// An announcement of 0.14.0 or before has none, and that of 0.15.0 ends before `spares`.
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        postcard::from_bytes(&[bytes, &[0]].concat()).unwrap_or_default()
+        postcard::from_bytes(&[bytes, &[0; 2]].concat()).unwrap_or_default()
     }
 }

@@ -17,6 +17,7 @@ mod old_history;
 mod operator;
 mod outlook;
 mod parent;
+mod proof;
 mod provision;
 mod roster;
 mod shares;

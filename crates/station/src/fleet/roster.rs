@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Membership, Start};
 use quiet_mesh_core::change::{Ancestors, Pending, Standing, Successor};
 use quiet_mesh_core::fence::Fence;
@@ -198,7 +198,13 @@ impl Roster {
     /// The one station that has this name or id. `name:` or `id:` before it says which.
     pub fn find(&self, station: &str) -> Result<StationId> {
         let stations = self.ids().map(|id| (id, self.name(id)));
-        find_station(station, stations).with_context(|| format!("in epoch {}", self.epoch))
+        let id =
+            find_station(station, stations).with_context(|| format!("in epoch {}", self.epoch))?;
+        ensure!(
+            station.parse() != Ok(id) || !self.ledger.numbers_in_names.contains(&id),
+            "{station:?} is an id, and also a name that these folders lack: write id:{id}, or the id of the station with that name"
+        );
+        Ok(id)
     }
 
     /// A station's id, and its name if it has one.

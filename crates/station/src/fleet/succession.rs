@@ -1,5 +1,7 @@
 //! How one epoch's roster may follow another's.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::fence::Fence;
@@ -75,9 +77,18 @@ impl Roster {
         let stays = |id: &StationId| retired.binary_search(id).is_err();
         self.relays.retain(stays);
         if let Some(mut fence) = self.fence.take() {
+            // A parked rover that is stolen has left its place already.
+            let leaving = (fence.stations.iter().map(|it| it.id))
+                .filter(|id| !stays(id) && !changes.stolen.contains(id));
+            let (gone, leaving): (Vec<_>, Vec<_>) = leaving.partition(|&id| !last.is_active(id));
+            fence.stations.retain(|relay| !gone.contains(&relay.id));
+            ensure!(
+                !fence.is_parted_without(&leaving),
+                "without stations {leaving:?} no chain of relays joins the fence's ends, and runs would stop. Keep enough of them to bridge the gap, or move the fence with `fleet move`"
+            );
             fence.stations.retain(|relay| stays(&relay.id));
             if self.plays_as(last, &fence) {
-                (self.class.fence, self.fence) = (last.class.fence, last.fence.clone());
+                (self.class, self.fence) = (self.class_as_fitted_for(last), last.fence.clone());
             } else {
                 self.class.fence = None;
                 self =
@@ -157,14 +168,22 @@ impl Roster {
         };
         fence.design.travel_m = standing.design.travel_m;
         let class = Class {
-            fence: last.class.fence,
-            stated: last.class.stated,
             period_s: last.class.period_s,
-            ..self.class.clone()
+            ..self.class_as_fitted_for(last)
         };
         let keeps_role = |id| !self.is_active(id) || last.former_role(id) == Some(self.role(id));
         (&fence, &class, &self.algorithms) == (standing, &last.class, &last.algorithms)
             && self.ids().all(keeps_role)
+    }
+
+    /// Its class, with all that a release works out taken from the `last` epoch.
+    fn class_as_fitted_for(&self, last: &Roster) -> Class {
+        Class {
+            fence: last.class.fence,
+            stated: last.class.stated,
+            entry_bits: last.class.entry_bits,
+            ..self.class.clone()
+        }
     }
 
     /// Keeps every input field as the stations' stores may hold it, or fails.
@@ -229,6 +248,24 @@ impl Roster {
         };
         let renamed = self.ids().filter(had_another).map(|id| (id, self.epoch));
         self.renamed = last.renamed.clone().into_iter().chain(renamed).collect();
+        self.ledger.numbers_in_names = self.numbers_in_later_names(last);
+    }
+
+    /// The ids that are also the name of another station, where an older copy of the operator's folder lacks that name.
+    fn numbers_in_later_names(&self, last: &Roster) -> BTreeSet<StationId> {
+        let number = |it: &Roster, id| it.name(id)?.parse().ok().filter(|&it| it != id);
+        let explained = BTreeSet::from_iter(last.ids().filter_map(|id| number(last, id)));
+        let is_later = |&id: &StationId| {
+            self.joined_in(id) > 0
+                || last.renamed.contains_key(&id)
+                || last.name(id) != self.name(id)
+        };
+        let known = self
+            .ids()
+            .filter(is_later)
+            .filter_map(|id| number(self, id));
+        let unknown = last.ledger.numbers_in_names.difference(&explained).copied();
+        known.chain(unknown).filter(|&id| self.has(id)).collect()
     }
 
     fn check_class(&self, last: &Roster, changes: &RosterChanges) -> Result<()> {

@@ -141,6 +141,26 @@ impl Fence {
         }
     }
 
+    /// Whether it would be in more pieces than it is, if these stations were `gone`.
+    pub fn is_parted_without(&self, gone: &[StationId]) -> bool {
+        let pieces = |gone: &[StationId]| {
+            let stays = (0..)
+                .zip(&self.stations)
+                .filter(|it| !gone.contains(&it.1.id));
+            let (mut apart, mut count) = (Vec::from_iter(stays.map(|it| it.0)), 0);
+            while let Some(first) = apart.pop() {
+                let mut reached = vec![first];
+                while let Some(from) = reached.pop() {
+                    let is_near = |to: &mut Index| self.path_m(from, *to) <= self.design.reach_m;
+                    reached.extend(apart.extract_if(.., is_near));
+                }
+                count += 1;
+            }
+            count
+        };
+        !gone.is_empty() && pieces(gone) > pieces(&[])
+    }
+
     /// Whether a `fix` that is at most `error_m` out proves that `station` is not where it was surveyed.
     pub fn shows_move(&self, station: Index, fix: Place, error_m: f64) -> bool {
         let surveyed = self.stations[usize::from(station)].place();

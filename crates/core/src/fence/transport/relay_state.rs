@@ -15,7 +15,7 @@ use crate::fence::frames::{Ask, Kind};
 use crate::fence::timetable::Timetable;
 use crate::fence::{Index, LinkEstimates};
 use crate::snapshot::{Enclosed, Inputs, Replica, WhyNot};
-use crate::{Fleet, Run, RunReport, Stall, StationId};
+use crate::{Fleet, Run, RunReport, Stall, StationId, quorum_of};
 
 /// What comes before a proposal or a report.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -261,7 +261,9 @@ impl Drafter for RelayState {
         let command = self
             .command
             .filter(|it| [0, it.0].contains(&self.announcement))
-            .map(|it| it.1);
+            .map(|it| it.1)
+            // Relays fall silent once the fence has ended, so the rovers who take over must see that commit.
+            .filter(|it| !it.ends_fence || rows.len() >= quorum_of(self.fleet.rovers()));
         let holders = BTreeSet::from_iter(
             entries
                 .iter()
