@@ -9,6 +9,7 @@ mod fence;
 mod field;
 mod fleet;
 mod forced;
+mod handed;
 mod hiding;
 mod interrupted;
 mod lost_files;

@@ -27,7 +27,6 @@ pub use fleet::{
     RosterChanges, Secret, Turn, WITH_OLD_FOLDERS, announce, catch_up, epoch_of, epochs_held,
     fleet_of, hand_announcement, hand_follower, install_epoch, note_in_force, outfit_of, provision,
     random_secret, ratchet_beside, replace_lost_epochs, station_of, trial_announcement,
-    unspread_epochs,
 };
 pub use folder::{Folder, sync_tree};
 pub use medium::SCRATCH_VARIABLE;

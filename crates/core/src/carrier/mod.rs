@@ -22,6 +22,8 @@ use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, Sta
 pub(crate) struct Command {
     pub serial: crate::Serial,
     pub first_run: Run,
+    /// See [`Successor::last_run`](crate::change::Successor::last_run).
+    pub last_run: Option<Run>,
     /// Whether the station has saved its keys, and so can vote for it.
     pub has_keys: bool,
     /// See [`Named::ends_fence`].
@@ -33,7 +35,8 @@ pub(crate) struct Command {
 impl Command {
     /// As a proposal would name it, if `fleet` could play it next after `run`.
     pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<Named> {
-        (self.first_run <= run + fleet.rest()).then_some(Named {
+        let is_in_time = self.last_run.is_none_or(|last| run <= last);
+        (self.first_run <= run + fleet.rest() && is_in_time).then_some(Named {
             serial: self.serial,
             since: run,
             ends_fence: self.ends_fence,
@@ -214,10 +217,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn announce(&mut self, _announcements: &[(crate::Serial, &[u8])]) {}
 
     fn hold_command(&mut self, _command: Option<Command>) {}
-
-    fn was_delivered(&self, _: crate::Serial, _announcement: &[u8]) -> bool {
-        false
-    }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         Vec::new()

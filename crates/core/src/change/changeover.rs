@@ -52,7 +52,8 @@ pub struct Changeover {
     was_told: bool,
     /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
     awaits_epoch: bool,
-    /// Whether the operator has given the pending epoch to this very station.
+    /// Whether the operator has given the pending epoch to this very station. It then hands that in whenever the
+    /// root lacks it, until it is in force or beaten.
     pub is_handed: bool,
     /// Whether only the operator says that it is committed. The station then passes it on as a command.
     pub is_only_vouched: bool,
@@ -239,7 +240,7 @@ impl Changeover {
             self.commit();
             self.stays_through = self.stays_through.max(stays);
         }
-        let is_committed = self.passes_on_a_commit();
+        let (is_committed, open_run) = (self.passes_on_a_commit(), self.open_run(node));
         let Some(courier) = &mut self.courier else {
             return;
         };
@@ -256,24 +257,30 @@ impl Changeover {
             return node.hold_command(None);
         };
         let (epoch, bytes) = (&pending.epoch, &self.blob[usize::from(!is_committed)..]);
-        // The lowest goes first on the air.
-        let turn = epoch.serial * u64::from(!is_committed && !epoch.is_theft);
+        // The lowest goes first on the air, and that is the one which stations would keep.
+        let kind = [is_committed, epoch.is_theft, true].iter().position(|&it| it);
+        let turn = (kind.unwrap_or_default() as Serial) << (Serial::BITS - 2) | !epoch.serial >> 2;
         let follower = (self.follower.as_ref()).map(|it| [&[FOLLOWER], &it[..]].concat());
         let follower = follower.as_deref().map(|it| (Serial::MAX, it));
-        node.announce(&Vec::from_iter([(turn, bytes)].into_iter().chain(follower)));
+        // One that has lapsed stays held with its keys, in case a proposal that the station has missed named it in time.
+        let has_lapsed = pending.standing == Standing::Offered
+            && self.holdings.named != Some(epoch.serial)
+            && epoch.last_run.is_some_and(|last| last < open_run);
+        let carried = [(turn, bytes)].into_iter().chain(follower);
+        node.announce(&Vec::from_iter(carried.filter(|_| !has_lapsed)));
         let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
         node.hold_command(Some(Command {
             ends_fence,
             serial: epoch.serial,
             first_run: epoch.first_run,
+            last_run: epoch.last_run,
             // No relay could vote in such an epoch, so none needs its keys.
             has_keys: pending.has_keys || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
-                || self.is_handed && !courier.is_spread()
+                || self.is_handed
                 || follower.is_some(),
         }));
-        courier.note_delivery(node.was_delivered(turn, bytes));
     }
 
     /// Notes how the run went whose deadline the `node` has just passed.
@@ -399,8 +406,7 @@ impl Changeover {
     /// believes what it `is_told`. The beacon's key outlasts a theft, so this keeps a thief from splitting a fleet.
     fn is_committed(&self, epoch: &Successor, is_told: bool, node: &Node) -> bool {
         let last = node.decided().filter(|it| it.epoch == self.fleet.epoch());
-        let open_run = node.keys().run() + Run::from(self.is_between_runs(node));
-        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() >= open_run)
+        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() >= self.open_run(node))
             && epoch.ancestors.end_in(self.holdings.in_force);
         match last
             .and_then(|it| it.command)
@@ -410,6 +416,11 @@ impl Changeover {
             Some(named) => is_told || !named.is_deferred,
             None => is_told && !knows_better,
         }
+    }
+
+    /// The run under way, or else the next.
+    fn open_run(&self, node: &Node) -> Run {
+        node.keys().run() + Run::from(self.is_between_runs(node))
     }
 
     /// Whether it can change over with no break in its schedule.

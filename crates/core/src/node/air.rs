@@ -86,10 +86,12 @@ impl Node {
         end().unwrap_or(time)
     }
 
-    /// Keeps a fixed station off the air in a `run` whose beacon it has missed, if it was `last_seen` before the
+    /// Keeps a fixed station off the air in a `run` whose beacon it has missed, if it last saw the air before the
     /// end of the decision before. Its keys may be old. It does so whether or not a change is under way, or its
     /// silence would show that.
-    pub(super) fn sit_out_if_unsure(&mut self, run: Run, slot: Slot, last_seen: Option<Time>) {
+    pub(super) fn sit_out_if_unsure(&mut self, run: Run, slot: Slot, before: Option<Time>) {
+        // A client's write dates the store too, and no input may bear on this. Only a run's end dates these.
+        let last_seen = before.or_else(|| self.carrier.as_ref()?.link_estimates()?.stored_at);
         let decided = || {
             let timetable = self.fleet.timetable().filter(|_| slot > 0)?;
             self.fleet.index_of(self.id)?;

@@ -19,11 +19,6 @@ impl Node {
         (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
     }
 
-    /// Between runs, whether a relay has been heard to deliver the whole of this announcement.
-    pub fn was_delivered(&self, serial: Serial, bytes: &[u8]) -> bool {
-        (self.carrier.as_ref()).is_some_and(|it| it.was_delivered(serial, bytes))
-    }
-
     /// The stations that a fence's run, or else its last, has heard to hold an `announcement`. A relay knows of no rover.
     pub fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
         (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))

@@ -12,7 +12,7 @@ use crate::{Decision, Record, Run, Slot, Time};
 
 impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
-        self.sit_out_if_unsure(run, slot, before.or(self.saved_at()));
+        self.sit_out_if_unsure(run, slot, before);
         self.close();
         self.note_rests(run);
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {

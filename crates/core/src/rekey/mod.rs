@@ -59,8 +59,6 @@ pub struct Courier {
 struct Next {
     fountain: Fountain,
     roll: Roll,
-    /// Whether a relay has been heard to deliver it, or another station to have it or be in its epoch.
-    is_spread: bool,
     /// Whether a beacon has carried it since that was last asked.
     is_sighted: bool,
 }
@@ -148,17 +146,9 @@ impl Courier {
             self.next = next.map(|fountain| Next {
                 fountain,
                 roll: Roll::new(self.timing.stations),
-                is_spread: false,
                 is_sighted: false,
             });
         }
-    }
-
-    /// Notes whether it [`was_delivered`](crate::Node::was_delivered).
-    pub(crate) fn note_delivery(&mut self, was_delivered: bool) {
-        self.next
-            .iter_mut()
-            .for_each(|it| it.is_spread |= was_delivered);
     }
 
     /// Adds its [`holders`](crate::Node::holders) to its roll.
@@ -170,11 +160,6 @@ impl Courier {
 
     fn next_serial(&self) -> Option<Serial> {
         self.next.as_ref().map(|it| it.fountain.serial)
-    }
-
-    /// Whether another station has been heard to have it.
-    pub fn is_spread(&self) -> bool {
-        self.next.as_ref().is_some_and(|it| it.is_spread)
     }
 
     /// Whether a beacon has carried it since the last call.
@@ -294,7 +279,7 @@ impl Courier {
         self.current = (self.withheld.take_if(is_passed_on)).or(self.current.take());
         self.has_heard_own_beacon |= serial == self.serial;
         if let Some(next) = self.next_with(serial) {
-            (next.is_spread, next.is_sighted) = (true, true);
+            next.is_sighted = true;
         } else if !self.knows(serial) {
             self.inbox.add_first_hand(serial, len, &payload, true);
         }
@@ -305,14 +290,7 @@ impl Courier {
         let (cipher, nonce) = self.cipher(keys, Lane::Gossip, slot);
         let (Header { serial, content }, payload) = open(cipher, nonce, frame)?;
         match content {
-            Content::Roll { offset } => {
-                let next = self.next_with(serial)?;
-                next.roll.merge(offset, &payload);
-                next.is_spread = true;
-            }
-            Content::Pieces { .. } if let Some(next) = self.next_with(serial) => {
-                next.is_spread = true
-            }
+            Content::Roll { offset } => self.next_with(serial)?.roll.merge(offset, &payload),
             _ if self.knows(serial) => {}
             Content::Pieces { len } | Content::Hearsay { len } => {
                 if matches!(content, Content::Pieces { .. }) {

@@ -133,11 +133,6 @@ impl Station {
             self.write()?;
             self.identity.is_awaited = false;
         }
-        self.identity.is_handed &= !self
-            .changes
-            .courier
-            .as_ref()
-            .is_some_and(Courier::is_spread);
         if self.changes.committed().is_some() && saved == Some(Standing::Offered) {
             self.write()?;
             (self.identity.pending.iter_mut()).for_each(|it| it.1.standing = Standing::Committed);

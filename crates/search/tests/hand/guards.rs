@@ -294,7 +294,7 @@ fn drawing_ahead_changes_no_plan() {
         .filter(|it| it.stage.opens_cells())
     {
         let turns = match block.stage {
-            PhaseKind::Contest => Turns::Contending,
+            PhaseKind::Contest if !timetable.is_hail(block) => Turns::Contending,
             _ => Turns::Granted,
         };
         // With the second, the listener has restarted since the draws.

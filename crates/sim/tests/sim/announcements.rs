@@ -216,3 +216,123 @@ fn a_rover_with_no_snapshot_leaves_its_cells_to_those_who_bring_one_after_a_powe
         assert!(decision(&sim, 0, run).is_some(), "seed {seed}");
     }
 }
+
+/// The runs until every station that is `up` has the `bytes` that `first` is handed, if that is under six.
+fn runs_to_reach(sim: &mut Sim, up: &[StationId], first: StationId, bytes: &[u8]) -> Option<u32> {
+    let mut lacking = BTreeSet::from_iter(up.iter().copied().filter(|&id| id != first));
+    sim[first].node.announce(&[(Serial::MAX, bytes)]);
+    let runs = (1..6).find(|_| {
+        sim.play_run(&mut ());
+        lacking.retain(|&id| {
+            let has_it = sim[id].node.take_announcements().contains(&bytes.to_vec());
+            // A rover that has only heard it hands nothing in.
+            let passes_on = has_it && !sim.fleet().is_rover(id);
+            (sim[id].node).announce(&[(Serial::MAX, bytes)][..passes_on.into()]);
+            !has_it
+        });
+        lacking.is_empty()
+    });
+    up.iter().for_each(|&id| sim[id].node.announce(&[]));
+    runs
+}
+
+
+/// Each station that is left when so many relays at the west end are down, and the runs that its announcement takes.
+fn runs_past_a_dead_end(scenario: &Scenario, dead: usize, step: usize) -> Vec<Option<u32>> {
+    let (mut sim, relays) = (fleet(scenario), crate::fence::relays(scenario));
+    sim.play_run(&mut ());
+    relays[..dead].iter().for_each(|&id| sim.cut_power(id));
+    sim.play_run(&mut ());
+    let up = [&relays[dead..], &crate::roots::served(scenario, &relays[..dead])].concat();
+    let firsts = up.iter().step_by(step);
+    Vec::from_iter(firsts.map(|&id| runs_to_reach(&mut sim, &up, id, &noise(id, 750))))
+}
+
+#[test]
+fn an_announcement_reaches_all_though_the_fence_has_lost_one_end() {
+    let scenario = canyon(40, 9_000.0, 1);
+    for dead in [12, 14, 16, 18] {
+        let runs = runs_past_a_dead_end(&scenario, dead, 11);
+        assert!(runs.iter().all(|&it| it == Some(1)), "{dead}: {runs:?}");
+    }
+}
+
+#[test]
+fn so_it_does_from_each_station_of_a_remnant() {
+    let scenario = canyon(4, 1_600.0, 1);
+    for dead in [10, 12, 14, 16] {
+        let runs = runs_past_a_dead_end(&scenario, dead, 1);
+        // A guard far off the floor has few turns.
+        let late = runs.iter().filter(|&&it| it != Some(1)).count();
+        assert!(late <= 2 && !runs.contains(&None), "{dead}: {runs:?}");
+    }
+}
+
+/// How many runs each of `count` announcements of rover 0 takes to reach a relay. It is given `orders` before each.
+fn runs_to_hand_in(sim: &mut Sim, count: u16, orders: usize) -> Vec<Option<u32>> {
+    let relay = sim.fleet().class().stations as StationId - 1;
+    let runs = |nth| {
+        for it in 0..orders {
+            let mut order = order(&format!("{nth}-{it}"), Some(1), 200);
+            order.is_urgent = true;
+            sim.order(0, order).unwrap();
+        }
+        runs_to_reach(sim, &[0, relay], 0, &noise(nth, 900))
+    };
+    Vec::from_iter((0..count).map(runs))
+}
+
+#[test]
+fn a_rover_s_own_urgent_orders_neither_delay_its_announcement_nor_wait_for_it() {
+    let [without, with] = [0, 8].map(|orders| {
+        let mut sim = crate::fenced_orders::start(&mut canyon(12, 1_000.0, 12));
+        sim.play_run(&mut ());
+        let runs = runs_to_hand_in(&mut sim, 1, orders);
+        let received = sim.outcome(1, 1).unwrap().unwrap().received;
+        assert_eq!(received.is_empty(), orders == 0);
+        runs
+    });
+    assert_eq!([without, with], [[Some(1)]; 2]);
+}
+
+#[test]
+fn a_crowd_beyond_the_class_delays_no_announcement() {
+    let mut scenario = canyon(200, 2_000.0, 200);
+    scenario.class.max_degree = 24;
+    let mut sim = crate::fenced_orders::start(&mut scenario);
+    assert_eq!(runs_to_hand_in(&mut sim, 8, 0), [Some(1); 8]);
+    let excluded = (0..200).find_map(|id| decision(&sim, id, 7)).unwrap().excluded;
+    assert!(excluded.len() > 20, "it is no crowd");
+}
+
+/// It takes none up, as when its card hangs.
+#[test]
+fn a_root_that_lags_behind_an_announcement_leaves_the_proposal_to_another() {
+    let scenario = canyon(12, 3_000.0, 1);
+    let root = crate::roots::central(&scenario)[0];
+    let launches = |is_hung: bool| {
+        let (mut sim, bytes) = (fleet(&scenario), noise(0, 600));
+        sim.play_run(&mut ());
+        sim[0].node.announce(&[(0, &bytes)]);
+        sim.play_run(&mut ());
+        for id in crate::fence::relays(&scenario) {
+            sim[id].node.announce(&[(0, &bytes[..])][..usize::from(id != root || !is_hung)]);
+        }
+        crate::fence::play_until(&mut sim, PhaseKind::Launch);
+        let mut launcher = Speaks(root, false);
+        sim.step(&mut launcher);
+        sim.play_run(&mut ());
+        assert!(decision(&sim, 0, 2).is_some());
+        launcher.1
+    };
+    assert_eq!([false, true].map(launches), [true, false]);
+}
+
+/// Whether a station has a frame in its plans.
+struct Speaks(StationId, bool);
+
+impl Probe for Speaks {
+    fn plans(&mut self, block: Block<'_>) {
+        self.1 |= !block.plans[usize::from(self.0)].speak.is_empty();
+    }
+}

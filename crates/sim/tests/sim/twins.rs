@@ -253,3 +253,33 @@ fn twin_fleets_transmit_alike_where_a_rover_decides_whether_runs_commit() {
     let is_heard = |&seed: &u64| recover(seed, 0, true).plans != recover(seed, 1, true).plans;
     assert!(hang_on_rovers.iter().any(is_heard), "the control");
 }
+
+/// A parked rover crashes after a run's decision, and is back in the middle of the next run.
+#[test]
+fn a_parked_rover_s_input_does_not_decide_whether_it_transmits_after_a_crash() {
+    use quiet_mesh_core::Role;
+
+    let mut scenario = canyon(12, 1_000.0, 1);
+    let parked = central(&scenario)[3];
+    scenario.stations[usize::from(parked)].role = Role::Rover;
+    let plans = |has_input: bool, crashes_before: PhaseKind| {
+        let mut sim = crate::fence::fleet(&scenario);
+        sim.play_run(&mut ());
+        crate::fence::play_until(&mut sim, crashes_before);
+        sim.step(&mut ());
+        if has_input {
+            sim.submit(parked, 2, &Input::add(1));
+        }
+        sim.crash(parked);
+        crate::fence::play_until(&mut sim, PhaseKind::RollCall);
+        crate::fence::play_until(&mut sim, PhaseKind::Reports);
+        sim.restart(parked).unwrap();
+        let mut plans = crate::announcements::Plans::default();
+        sim.play_run(&mut plans);
+        plans.0.finalize()
+    };
+    let [without, with] = [false, true].map(|it| plans(it, PhaseKind::Decision));
+    assert_eq!(without, with);
+    // One that has seen the run to its end does transmit.
+    assert_ne!(without, plans(false, PhaseKind::Beacon));
+}

@@ -76,19 +76,18 @@ impl Disk {
         }
     }
 
-    /// Saves what the station has learned of the pending epoch: that it has spread, or is committed.
+    /// Saves what the station has learned of the pending epoch: that it is committed.
     pub(super) fn note_progress(&self, shared: &Shared) {
         let (committed, pending, in_force) = shared.update(|state| {
             let committed = state.changes.committed().map(|it| it.epoch.serial);
             let in_force = (!state.is_awaited).then(|| state.identity.fleet.epoch());
             (
                 committed,
-                state.pending.clone().filter(|_| !state.is_unspread),
+                state.pending.clone(),
                 in_force,
             )
         });
         in_force.inspect(|&epoch| note_in_force(&self.folder, epoch));
-        pending.iter().for_each(|it| it.note_spread());
         committed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));
     }
 
@@ -113,7 +112,7 @@ impl Disk {
             .common_text()
             .unwrap_or_default();
         let abridged = abridge(&outlook.announcement, &known);
-        let is_unspread = next.as_ref().is_some_and(|it| it.identity.is_unspread());
+        let is_handed = next.as_ref().is_some_and(|it| it.identity.is_handed());
         let is_caught_up = next.as_ref().is_some_and(|it| it.identity.is_caught_up());
         let follower = next.as_ref().and_then(|it| it.identity.follower());
         let is_awaited = shared.lock().identity.clone().is_awaited();
@@ -124,12 +123,12 @@ impl Disk {
                 .changes
                 .await_epoch(state.changes.awaits_epoch() && is_awaited);
             (state.changes.is_handed, state.changes.is_only_vouched) =
-                (is_unspread || is_caught_up, is_caught_up);
+                (is_handed || is_caught_up, is_caught_up);
             state.changes.follower = follower;
             state.saved_standing = outlook.pending.as_ref().map(|it| it.standing);
             state.changes.hold(outlook.pending, &abridged);
             state.pending = next.as_ref().map(|it| it.identity.clone());
-            (state.shut_out, state.is_unspread) = (outlook.shut_out, is_unspread);
+            state.shut_out = outlook.shut_out;
             shared.gate().expect(next, state.gate_orders());
             state.follow_changes();
             // It has stopped for an epoch that a later one has displaced.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    ClockStep, Courier, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId,
+    ClockStep, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId,
     StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
@@ -40,9 +40,7 @@ pub(crate) struct State {
     pub pending: Option<Arc<Identity>>,
     /// Its standing on the disk.
     pub(super) saved_standing: Option<Standing>,
-    /// Whether the disk says that only this station may have it.
-    pub(super) is_unspread: bool,
-    /// And that it has never heard its own epoch to be in force.
+    /// Whether the disk says that it has never heard its own epoch to be in force.
     pub(super) is_awaited: bool,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
@@ -183,7 +181,6 @@ impl State {
             identity,
             pending: None,
             saved_standing: None,
-            is_unspread: false,
             former,
             shut_out: None,
             silence: None,
@@ -377,13 +374,8 @@ impl State {
     /// Whether the station knows more of the pending epoch than its disk does.
     fn has_progress(&self) -> bool {
         let standing = self.changes.pending().map(|it| it.standing);
-        self.is_unspread && self.is_spread()
-            || self.is_awaited && !self.changes.awaits_epoch()
+        self.is_awaited && !self.changes.awaits_epoch()
             || standing == Some(Standing::Committed) && standing > self.saved_standing
-    }
-
-    fn is_spread(&self) -> bool {
-        (self.changes.courier.as_ref()).is_some_and(Courier::is_spread)
     }
 
     pub(super) fn settled_in(&mut self) {
@@ -463,7 +455,6 @@ impl State {
             // The folder is read again for these.
             pending: _,
             saved_standing: _,
-            is_unspread: _,
             is_awaited: _,
             shut_out: _,
             // The radio's thread renews these.
@@ -620,7 +611,6 @@ impl State {
             )))
         } else if self.has_progress() {
             self.saved_standing = self.changes.pending().map(|it| it.standing);
-            self.is_unspread &= !self.is_spread() && self.changes.committed().is_none();
             (self.is_awaited, self.chores.is_settling_in) = (self.changes.awaits_epoch(), true);
             Some(Chore::NoteProgress)
         } else if let Some(back) = self.chores.back_to {

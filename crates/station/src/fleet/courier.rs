@@ -20,8 +20,9 @@ pub(super) const CONFIRMED: &str = "confirmed";
 /// Marks an epoch that the station was only told the others have.
 pub(super) const CAUGHT_UP: &str = "caught-up";
 
-/// Marks an epoch that the station was handed, until it has heard that another has it.
-pub(super) const UNSPREAD: &str = "unspread";
+/// Marks an epoch that the operator has given to this very station. Releases up to 0.15.0 removed the mark once
+/// another station had that epoch.
+pub(super) const HANDED: &str = "unspread";
 
 /// A pending epoch's [follower](Changeover::follower).
 const FOLLOWER: &str = "follower";
@@ -80,7 +81,7 @@ impl Identity {
         let layout = self.announcement().ok().and_then(|it| it.first().copied());
         let is_confirmed = self.has_mark(CONFIRMED)
             || self.is_entered()
-            || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_unspread();
+            || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_handed();
         if is_confirmed {
             Standing::Committed
         } else {
@@ -88,14 +89,9 @@ impl Identity {
         }
     }
 
-    /// Whether the station may be the only one to have this epoch.
-    pub fn is_unspread(&self) -> bool {
-        self.has_mark(UNSPREAD)
-    }
-
-    /// Notes that another station has it. On a disk that fails, a start finds that out again.
-    pub fn note_spread(&self) {
-        drop(fs::remove_file(self.path.join(UNSPREAD)));
+    /// Whether the operator has given it to this very station.
+    pub fn is_handed(&self) -> bool {
+        self.has_mark(HANDED)
     }
 
     fn has_mark(&self, name: &str) -> bool {

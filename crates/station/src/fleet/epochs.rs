@@ -121,13 +121,6 @@ pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<Roster>> {
         .collect())
 }
 
-/// The pending one's number, if the station was handed it, and has not heard any other to have it.
-pub fn unspread_epochs(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let unspread = epochs.waiting.iter().filter(|it| it.is_unspread());
-    Ok(unspread.map(|it| it.fleet.epoch()).collect())
-}
-
 impl Folder {
     /// Whether a station has ever run here.
     pub fn has_started(&self) -> bool {

@@ -10,7 +10,7 @@ use quiet_mesh_core::{
 };
 
 use super::announcement::Announcement;
-use super::courier::{CAUGHT_UP, CONFIRMED, UNSPREAD, note_in_force};
+use super::courier::{CAUGHT_UP, CONFIRMED, HANDED, note_in_force};
 use super::epochs::{self, Epochs};
 use super::erasure::MENDED;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
@@ -118,7 +118,7 @@ fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
 /// Installs an announcement that enters the mesh at this station.
 pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
     let arrival = Arrival {
-        mark: Some(UNSPREAD),
+        mark: Some(HANDED),
         ..Arrival::by(Source::Offer)
     };
     install_announcement(folder, bytes, arrival, catalog)
@@ -202,6 +202,9 @@ pub(crate) fn install_announcement(
                 .into_iter()
                 .chain([CONFIRMED])
                 .for_each(|it| held.mark(it));
+        } else if arrival.mark == Some(HANDED) {
+            // A rover that has only heard it hands nothing in.
+            held.mark(HANDED);
         }
         return Ok(installed);
     }

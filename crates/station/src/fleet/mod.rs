@@ -27,7 +27,7 @@ pub(crate) mod unsaved;
 mod voters;
 
 pub use courier::{hand_follower, note_in_force};
-pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
+pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};

@@ -78,11 +78,15 @@ impl<'a> Crowd<'a> {
         block: &Block,
         draws: &dyn CellDraws,
     ) -> Vec<(StationId, Vec<Act<()>>)> {
+        let is_hail = self.cells.timetable.is_hail(block);
         let plan = |(path, rover_scheduler): &(RadioPath, RoverScheduler)| {
             let reservation = self.heard[..self.admitted]
                 .iter()
                 .position(|&it| it == path.station);
             let turns = match (block.stage, reservation) {
+                // The first has an announcement too.
+                (Stage::Contest, Some(0)) if is_hail => Turns::Granted,
+                (Stage::Contest, _) if is_hail => return None,
                 (Stage::Contest, None) => Turns::Contending,
                 (Stage::Blobs, Some(reservation)) if self.cells.timetable.load().shares_blobs => {
                     Turns::Shared { reservation }

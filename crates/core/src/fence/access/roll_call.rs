@@ -23,6 +23,9 @@ const SURELY_DOWN: u8 = 2;
 /// In reaches. Of a listener so near, a station hears the verdict or a neighbour's word.
 const EARSHOT: f64 = 0.8;
 
+/// In reaches. A station so near one that is down can speak in its turns, and jam nobody else.
+const IN_ITS_PLACE: f64 = 0.2;
+
 /// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame. The last of a round stand side
 /// by side, and have no witness.
 const FEWEST_FLOODED: usize = 5;
@@ -302,15 +305,24 @@ impl RollCall {
     /// `speakers` that it has just heard are up, whatever was said of them.
     pub(super) fn turns(&self, speakers: &[Index]) -> u64 {
         let (layout, own) = (&self.layout, self.station);
+        let reach_m = layout.fence().design.reach_m;
         let is_up = |it: &Index| self.absences.get(it) == Some(&0) || speakers.contains(it);
         let known = self.absences.keys().chain(speakers);
         let (up, down): (Vec<Index>, Vec<Index>) = known.partition(|it| is_up(it));
         let inherits = |&down: &Index| {
             let claim = |it| (layout.unlikeness_m(down, it) as u64, it);
-            layout.apart_m(down, own) < layout.fence().design.reach_m
+            let apart_m = layout.apart_m(down, own);
+            // With nobody left out there, its turns would only jam the next wave.
+            let is_beyond = |&it: &Index| layout.apart_m(down, it) < layout.apart_m(own, it);
+            let is_of_use = apart_m < IN_ITS_PLACE * reach_m || up.iter().any(is_beyond);
+            apart_m < reach_m
+                && is_of_use
                 && up.iter().all(|&it| claim(it) >= claim(own))
         };
-        (down.into_iter().filter(inherits))
-            .fold(layout.turns(own), |turns, it| turns | layout.turns(it))
+        let all_of = |turns, it| turns | layout.turns(it);
+        // One in its reach may have shared every turn with a station that is down, and would never be heard.
+        let near = up.iter().copied().filter(|it| layout.links(own).contains(it));
+        let inherited = down.into_iter().filter(inherits).fold(0, all_of);
+        layout.turns(own) | inherited & !near.fold(0, all_of)
     }
 }

@@ -126,8 +126,10 @@ impl Frame for Invitation {
 /// A rover's frame in a contest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
-    /// How much it wants the cell's blobs.
+    /// How much it wants the cell's blobs, for all but an announcement.
     pub urgency: u8,
+    /// Whether it has an announcement that the root lacks.
+    pub announces: bool,
     /// Whether it holds the root's announcement.
     pub is_holder: bool,
     pub row: Vec<u8>,
@@ -138,12 +140,13 @@ pub(crate) struct Entry {
 impl Frame for Entry {
     fn bits(format: &Format) -> u32 {
         let longest = format.longest_row;
-        width_of(longest as u64) + format.urgency_bits() + 1 + 8 * longest as u32
+        width_of(longest as u64) + format.urgency_bits() + 2 + 8 * longest as u32
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         bits.put(self.row.len() as u64, width_of(format.longest_row as u64));
         bits.put(self.urgency.into(), format.urgency_bits());
+        bits.put(self.announces.into(), 1);
         bits.put(self.is_holder.into(), 1);
         self.row.iter().for_each(|&it| bits.put(it.into(), 8));
         self.ask.inspect(|it| it.emit(bits));
@@ -154,11 +157,13 @@ impl Frame for Entry {
         if len > format.longest_row {
             return Err(Malformed::OutOfRange);
         }
-        let (urgency, is_holder) = (bits.take(format.urgency_bits())? as u8, bits.take_flag()?);
+        let urgency = bits.take(format.urgency_bits())? as u8;
+        let (announces, is_holder) = (bits.take_flag()?, bits.take_flag()?);
         let mut row = Vec::new();
         bits.take_unaligned(len, &mut row)?;
         Ok(Entry {
             urgency,
+            announces,
             is_holder,
             row,
             ask: Ask::parse(bits)?,

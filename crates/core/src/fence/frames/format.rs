@@ -37,6 +37,8 @@ pub(crate) struct Format {
     /// In bytes.
     pub longest_row: usize,
     pub has_orders: bool,
+    /// Whether the blobs have time for an algorithm's state beside an announcement.
+    pub has_long_state: bool,
     /// The bytes of a piece of a blob, and of a piece of the proposal.
     pub blob_piece_len: usize,
     pub text_piece_len: usize,
@@ -50,7 +52,10 @@ impl Format {
 
     /// The longest [cycle](super::Echo::granted) of turns in the blobs.
     pub fn grants(&self) -> usize {
-        if self.has_orders { 24 } else { 1 }
+        match self.has_orders {
+            true => 24,
+            false => 1 + usize::from(self.has_long_state),
+        }
     }
 
     /// The width of one of the reservations, the number after them, or none.

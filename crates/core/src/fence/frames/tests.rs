@@ -22,6 +22,7 @@ const FORMAT: Format = Format {
     roll: 4,
     longest_row: 12,
     has_orders: true,
+    has_long_state: false,
     blob_piece_len: 8,
     text_piece_len: 4,
 };
@@ -129,6 +130,7 @@ fn formats() -> impl Strategy<Value = Format> {
             roll,
             longest_row,
             has_orders,
+            has_long_state: false,
             blob_piece_len: piece_len,
             text_piece_len: piece_len + 3,
         }
@@ -402,6 +404,7 @@ fn entry() {
     };
     let entry = |len, ask| Entry {
         urgency: 0xA5,
+        announces: false,
         is_holder: true,
         row: vec![0x3C; len],
         ask,
@@ -433,14 +436,15 @@ fn entry() {
         let urgency = 0..=((1 << format.urgency_bits()) - 1) as u8;
         let fields = (
             urgency,
-            any::<bool>(),
+            any::<[bool; 2]>(),
             vec(any::<u8>(), 0..=format.longest_row),
             maybe(ask),
         );
-        fields.prop_map(move |(urgency, is_holder, row, ask)| {
+        fields.prop_map(move |(urgency, [announces, is_holder], row, ask)| {
             let ask = ask.filter(|_| row.len() + 9 <= format.longest_row);
             Entry {
                 urgency,
+                announces,
                 is_holder,
                 row,
                 ask,
@@ -766,6 +770,7 @@ fn a_number_that_the_fleet_lacks_is_refused() {
     });
     refused(Entry {
         urgency: 0,
+        announces: false,
         is_holder: false,
         row: vec![0; 13],
         ask: None,

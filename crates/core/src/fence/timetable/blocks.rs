@@ -6,7 +6,7 @@ use core::ops::Range;
 
 use super::beacon;
 use super::law::Law;
-use super::load::{ANNOUNCEMENT_LEN, Load};
+use super::load::Load;
 use super::shape::Shape;
 use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, SLOTS_A_HOP, Sizing, SpreadSize};
 use super::stage::{Block, Stage};
@@ -28,6 +28,10 @@ const VOTER_ENTRIES: usize = 4;
 /// The contests between two reports. They count back from the last, since a rover whose listener dies
 /// early contends again.
 const CONTESTS_A_REPORT: usize = 7;
+
+/// Which contest is the [hail](Timetable::is_hail), and its rounds. A lone rover is heard in 99 of 100.
+const HAIL: usize = 1;
+const HAIL_ROUNDS: usize = 12;
 
 /// A run's blocks.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,10 +66,11 @@ impl Timetable {
                 roll: ROLL,
                 longest_row: load.longest_row,
                 has_orders: load.bundle_len > 0,
+                has_long_state: budget.has_time_for_state,
                 blob_piece_len: budget.piece_len,
                 text_piece_len: spread.piece_len,
             },
-            contests: sizing.contests(),
+            contests: sizing.contests() + usize::from(load.has_hail()),
             budget,
             // A third more, since frames are lost.
             least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots[1]) * 4 / 3,
@@ -108,7 +113,11 @@ impl Timetable {
             if nth > 3 && (self.contests - nth) % CONTESTS_A_REPORT == 2 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
-            self.push::<frames::Entry>(Stage::Contest, self.sizing.rounds() * shape.colours);
+            let rounds = match nth == HAIL && self.load().has_hail() {
+                true => self.sizing.rounds().min(HAIL_ROUNDS),
+                false => self.sizing.rounds(),
+            };
+            self.push::<frames::Entry>(Stage::Contest, rounds * shape.colours);
             // A rover needs one of the last echoes for its turns in the blobs, so the very last is sent twice.
             let rounds = 1 + usize::from(nth + 1 == self.contests);
             self.push::<frames::Echo>(Stage::Echoes, rounds * shape.echo_slots);
@@ -328,7 +337,7 @@ impl Timetable {
 
     /// The fewest runs in which an announcement of `len` bytes goes from any station to all.
     pub fn runs_to_deliver(&self, len: usize) -> Run {
-        len.div_ceil(ANNOUNCEMENT_LEN / 2) as Run
+        len.div_ceil(self.budget.announced) as Run
     }
 
     /// The first block of a `stage`.
@@ -384,9 +393,15 @@ impl Timetable {
         blocks.map(|it| it.ns).sum()
     }
 
+    /// Whether `block` is the contest that only a rover with an announcement for the fence may enter. Posts hear when
+    /// a change takes force, so no crowd may keep that rover from a reservation.
+    pub fn is_hail(&self, block: &Block) -> bool {
+        (block.stage, block.nth) == (Stage::Contest, HAIL) && self.load().has_hail()
+    }
+
     /// The law of a block in which cells are open. The ceiling rises as a full crowd would dwindle.
     pub fn law(&self, block: &Block) -> Law {
-        if block.stage != Stage::Contest {
+        if block.stage != Stage::Contest || self.is_hail(block) {
             return Law::poll(self.sizing.shape.callers as u32);
         }
         let left = 1.0 - (block.nth as f64 + 0.5) / self.contests as f64;

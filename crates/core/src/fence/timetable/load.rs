@@ -88,6 +88,11 @@ impl Load {
         }
     }
 
+    /// Whether one contest is the [hail](super::Timetable::is_hail). With shared blobs posts would hear who enters it.
+    pub(super) fn has_hail(&self) -> bool {
+        self.row_size == RowSize::Full && !self.shares_blobs && !self.is_window
+    }
+
     /// Every proposal is padded to this, so that whether it arrives does not depend on the rovers.
     pub fn longest_proposal(&self) -> usize {
         self.proposal_len + (self.proposal_len / 8).max(self.proposal_len.min(LEAST_SPARE_LEN))

@@ -6,7 +6,7 @@ use super::pool::POOL_SLOTS;
 use super::shape::Shape;
 use super::waves::{BEST_PACE, CYCLE};
 use crate::fence::frames::{Gathered, Piece, RowList, row_room};
-use crate::quorum_of;
+use crate::{RowSize, quorum_of};
 use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 
@@ -60,6 +60,9 @@ const SHORT_TEXT_LEN: usize = 1_500;
 const URGENT_ORDERS: usize = 20;
 const URGENT_LEN: usize = 130;
 
+/// Enough for what travels of a theft, even as a fleet's first change.
+const THEFT_LEN: usize = 950;
+
 /// The pieces of a short state, such as the receipts of a few orders.
 pub(crate) const SHORT_STATE: usize = 3;
 
@@ -78,7 +81,9 @@ pub(crate) struct Budget {
     /// The pieces that a gather and a delivery have time for.
     pub inward: usize,
     pub outward: usize,
-    /// Those that a relay's copy of the snapshot is padded to.
+    /// The bytes of an announcement that go from a rover to every station in one run.
+    pub announced: usize,
+    /// The pieces that a relay's copy of the snapshot is padded to.
     pub replica: usize,
     /// Whether a long state has time beside an announcement.
     pub has_time_for_state: bool,
@@ -248,7 +253,12 @@ impl Sizing {
         // The share of half the fleet that one cell may have.
         let share = (self.reservations as f64 / quorum_of(load.rovers) as f64).min(1.0);
         // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
-        let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
+        let announced = match load.row_size {
+            RowSize::Full => THEFT_LEN,
+            RowSize::Short => ANNOUNCEMENT_LEN / 2,
+        };
+        let announcing = 1.2 * (outward * announced) as f64 / ANNOUNCEMENT_LEN as f64;
+        let announcing = announcing.max(share * turns(outward) / 2.0);
         let senders = if load.shares_blobs {
             self.reservations
         } else {
@@ -285,6 +295,7 @@ impl Sizing {
             piece_len,
             inward,
             outward,
+            announced,
             replica,
             has_time_for_state,
             frames,

@@ -9,12 +9,17 @@ use crate::fence::frames::{Kind, Label};
 use crate::snapshot::hash;
 use crate::{Fleet, Run, Serial};
 
+/// A label's key has a rank above so many bits of the announcement's hash.
+const HASH_BITS: u32 = 20;
+
 #[derive(Clone, Default)]
 pub(super) struct Announcements {
     /// The root is asked whether it has the first.
     pub outgoing: Vec<Announcement>,
     /// The others that the last run brought.
     pub arrived: Vec<Vec<u8>>,
+    /// The greatest rank among those.
+    arrived_rank: Option<u64>,
     /// What the first is.
     pub command: Option<Command>,
 }
@@ -23,6 +28,17 @@ pub(super) struct Announcements {
 pub(super) struct Announcement {
     pub label: Label,
     pub bytes: Vec<u8>,
+}
+
+/// What a run needs to know of a station's first announcement.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Holding {
+    /// 0 for none.
+    pub tag: u16,
+    /// Whether it could not vote for that.
+    pub lacks_keys: bool,
+    /// See [`Announcements::lags`]. It could not name the change that the others hold, so it leaves the proposal to them.
+    pub lags: bool,
 }
 
 impl Announcements {
@@ -43,17 +59,21 @@ impl Announcements {
     }
 
     pub fn end_run(&mut self, blob_buffer: &BlobBuffer) {
-        let whole = blob_buffer
-            .whole(Kind::Announcement)
-            .map(|(_, bytes)| bytes);
-        let is_new = |bytes: &Vec<u8>| self.outgoing.iter().all(|own| own.bytes != *bytes);
-        self.arrived = whole.filter(is_new).collect();
+        let is_new = |it: &(u64, Vec<u8>)| self.outgoing.iter().all(|own| own.bytes != it.1);
+        let (keys, arrived): (Vec<_>, _) = blob_buffer.whole(Kind::Announcement).filter(is_new).unzip();
+        (self.arrived_rank, self.arrived) = (keys.first().map(|it| it >> HASH_BITS), arrived);
+    }
+
+    /// Whether the last run brought one that goes before its own, and it has not taken that up, as when its disk hangs.
+    pub fn lags(&self) -> bool {
+        self.arrived_rank > self.outgoing.first().map(|it| it.label.key >> HASH_BITS)
     }
 }
 
-/// A serial begins with 20 bits of its epoch's number. The lower goes first.
-pub(super) fn label_of(serial: Serial, announcement: &[u8]) -> Label {
-    Kind::Announcement.label(!serial >> 44 << 20 | hash(&announcement) >> 44)
+/// The lowest `turn` goes first on the air. Only its top 20 bits count.
+fn label_of(turn: Serial, announcement: &[u8]) -> Label {
+    let [rank, hash] = [!turn, hash(&announcement)].map(|it| it >> (u64::BITS - HASH_BITS));
+    Kind::Announcement.label(rank << HASH_BITS | hash)
 }
 
 /// It is never 0.

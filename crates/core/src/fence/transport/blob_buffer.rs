@@ -56,7 +56,7 @@ struct PendingBlob {
     idle_runs: u8,
     is_own: bool,
     was_own: bool,
-    /// Whether a delivery has had it from a relay that held it whole: in this run, and before.
+    /// Whether a delivery has had it from a relay that held it whole: in this run, and in the last.
     is_delivered: bool,
     was_delivered: bool,
 }
@@ -91,7 +91,7 @@ impl BlobBuffer {
         self.blobs.retain(|label, it| {
             it.idle_runs += 1;
             it.was_own = core::mem::take(&mut it.is_own);
-            it.was_delivered |= core::mem::take(&mut it.is_delivered);
+            it.was_delivered = core::mem::take(&mut it.is_delivered);
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
             ![Kind::Orders, Kind::Urgent].contains(&label.kind) && it.idle_runs <= IDLE_RUNS
         });
@@ -135,11 +135,6 @@ impl BlobBuffer {
         own.flat_map(|(label, it)| (0..it.blob.pieces()).map(move |row| (label, &it.blob, row)))
     }
 
-    /// Whether it offered this blob in the last run too.
-    pub fn has_waited(&self, label: Label) -> bool {
-        self.blobs.get(&label).is_some_and(|it| it.was_own)
-    }
-
     /// Whether it offers a blob of this `kind` that it did not in the last run.
     pub fn has_new_offer(&self, kind: Kind) -> bool {
         (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && !it.was_own)
@@ -158,14 +153,10 @@ impl BlobBuffer {
         (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.is_delivered)
     }
 
-    /// Whether another relay has ever delivered the whole of this blob.
-    pub fn was_delivered(&self, label: Label) -> bool {
-        (self.blobs.get(&label)).is_some_and(|it| it.is_delivered || it.was_delivered)
-    }
-
-    /// Notes that the fence has had this blob, though it has heard no delivery since its start.
-    pub fn note_delivered(&mut self, label: Label) {
-        (self.blobs.entry(label)).and_modify(|it| it.was_delivered = true);
+    /// Takes the root's word on whether the fence has this blob. A delivery shows less, since the relays that
+    /// heard it may have restarted since, or be far from the root.
+    pub fn note_roots_word(&mut self, label: Label, has_it: bool) {
+        (self.blobs.entry(label)).and_modify(|it| it.was_delivered = has_it);
     }
 
     /// The greatest key of a `kind` of which it has any part.

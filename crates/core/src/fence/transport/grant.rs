@@ -7,9 +7,8 @@ pub(super) const REPEATED: u8 = 236;
 const UNHEARD: u8 = 244;
 const MOST_PIECES: usize = 8;
 
-/// From here on it is of an announcement, in a fleet with orders. Posts hear when a change takes force, so no other
-/// rover may bear on that: its holder has the [`EVEN_TURNS`] whatever others want, and uses no more.
-pub(super) const ANNOUNCING: u8 = 252;
+/// Posts hear when a change takes force, so nothing else may bear on that. The holder of an announcement has these
+/// turns whatever others want, and uses them for nothing else, nor any others for it.
 pub(super) const EVEN_TURNS: u32 = 0x5555_5555;
 
 /// Frames are lost, so each piece of an urgent order that no run has spread is sent so often, if there is time.
@@ -22,7 +21,7 @@ pub(super) fn urgency(is_unheard: bool, pieces: usize) -> u8 {
 
 /// The reservation that has each of up to so many `turns`. Their number comes by luck, so what matters most is first.
 /// Repeats leave half to the keenest other, since they go on for as long as no run commits.
-pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
+pub(super) fn cycle(urgencies: &[u8], announcer: Option<usize>, turns: usize) -> Vec<usize> {
     let pieces = |first: u8| {
         let count = move |it: u8| {
             it.checked_sub(first)
@@ -43,8 +42,6 @@ pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
             .flat_map(|it| [Some(it), keenest])
             .flatten(),
     );
-    let first = (0..urgencies.len()).rev().max_by_key(|&it| urgencies[it]);
-    let announcer = first.filter(|&it| urgencies[it] >= ANNOUNCING);
     let is_shared = !cycle.is_empty() || announcer.is_some();
     let len = if is_shared { turns } else { 1 };
     cycle.extend(keenest.or(announcer).into_iter().cycle().take(len));
@@ -58,9 +55,10 @@ pub(super) fn cycle(urgencies: &[u8], turns: usize) -> Vec<usize> {
 #[test]
 fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
     let (new, long, old) = (urgency(true, 1), urgency(true, 2), urgency(false, 1));
-    assert_eq!(cycle(&[2, 9, 9, 0], 8), [1]);
-    assert_eq!(cycle(&[old, 9, new], 8), [2, 2, 2, 0, 1, 0, 1, 0]);
-    assert_eq!(cycle(&[old, long, REPEATED - 1, new], 5), [1, 1, 3, 1, 1]);
-    assert_eq!(cycle(&[old, old, old, old, 2], 4), [0, 4, 1, 4]);
-    assert_eq!(cycle(&[new, ANNOUNCING, long], 6), [1, 0, 1, 2, 1, 2]);
+    assert_eq!(cycle(&[2, 9, 9, 0], None, 8), [1]);
+    assert_eq!(cycle(&[old, 9, new], None, 8), [2, 2, 2, 0, 1, 0, 1, 0]);
+    assert_eq!(cycle(&[old, long, REPEATED - 1, new], None, 5), [1, 1, 3, 1, 1]);
+    assert_eq!(cycle(&[old, old, old, old, 2], None, 4), [0, 4, 1, 4]);
+    assert_eq!(cycle(&[new, 0, long], Some(1), 6), [1, 0, 1, 2, 1, 2]);
+    assert_eq!(cycle(&[2, new], Some(1), 8), [1, 1, 1, 1, 1, 1, 1, 0]);
 }

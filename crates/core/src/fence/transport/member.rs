@@ -204,20 +204,18 @@ impl Member {
 
     /// How much it wants its cell's blobs, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, blob_buffer: &BlobBuffer) -> u8 {
-        let has_waited = blob_buffer.has_waited(label);
         let load = self.timetable.load();
-        // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
+        // Of the rovers that would bring a snapshot, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
         let grades = 1 << self.timetable.format().urgency_bits();
-        let [top, most] =
-            [grades, u64::min(grades, grant::REPEATED.into())].map(|it| (it >> order_bits) - 1);
+        let most = (u64::min(grades, grant::REPEATED.into()) >> order_bits) - 1;
         let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
         let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
         let wait = u64::from(wait_of((label.key >> StationId::BITS) as u32));
         (match label.kind {
             Kind::Urgent => grant::urgency(self.is_unheard(), blob_buffer.urgent_pieces()).into(),
-            // It may be the forced change without which no snapshot is of use.
-            Kind::Announcement => graded(top - u64::from(!has_waited)),
+            // It has turns of its own.
+            Kind::Announcement => 0,
             Kind::Snapshot | Kind::Replica => graded(most - 2 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Orders => (4 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
             // Nearly all who have anything else have the state too.

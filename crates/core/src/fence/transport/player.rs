@@ -1,5 +1,6 @@
 //! What a station is in one run. A parked rover plays a relay, which it gives its row.
 
+use super::announcements::Holding;
 use super::blob_buffer::BlobBuffer;
 use super::relay::Relay;
 use super::rover::Rover;
@@ -46,10 +47,10 @@ impl Player {
         }
     }
 
-    pub fn tag_announcement(&mut self, tag: u16, lacks_keys: bool) {
+    pub fn tag_announcement(&mut self, holding: Holding) {
         match self {
-            Player::Relay(it) => it.tag_announcement(tag, lacks_keys),
-            Player::Rover(it) => it.announcement = tag,
+            Player::Relay(it) => it.tag_announcement(holding),
+            Player::Rover(it) => it.announcement = holding.tag,
         }
     }
 
@@ -88,7 +89,8 @@ impl Player {
         either!(self, it => it.is_decided())
     }
 
-    pub fn root_has_announcement(&self) -> bool {
+    /// None at the root, and with no word of it.
+    pub fn root_has_announcement(&self) -> Option<bool> {
         either!(self, it => it.root_has_announcement())
     }
 }

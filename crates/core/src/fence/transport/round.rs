@@ -4,7 +4,7 @@ use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::announcements::{Announcements, tag_of};
+use super::announcements::{Announcements, Holding, tag_of};
 use super::batteries;
 use super::member::Member;
 use super::player::Player;
@@ -18,7 +18,6 @@ use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
 use crate::snapshot::{Enclosed, Proposal};
-use crate::wire::mix::mix;
 use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall};
 
 #[derive(Clone)]
@@ -88,14 +87,13 @@ impl Round {
         if self.block.index <= self.timetable.last(Stage::RollCall) {
             let first = announcements.outgoing.first();
             let lacks_keys = announcements.command.is_some_and(|it| !it.has_keys);
-            (self.player).tag_announcement(first.map_or(0, |it| tag_of(&it.bytes)), lacks_keys);
+            self.player.tag_announcement(Holding {
+                tag: first.map_or(0, |it| tag_of(&it.bytes)),
+                lacks_keys,
+                lags: announcements.lags(),
+            });
             self.announcement = first.map(|it| it.label);
         }
-    }
-
-    /// The station's own, if the root has it too.
-    pub fn roots_announcement(&self) -> Option<Label> {
-        (self.announcement).filter(|_| self.player.root_has_announcement())
     }
 
     /// Hands the player its announcements and a fixed station's snapshot, once.
@@ -106,12 +104,12 @@ impl Round {
         if let (Player::Relay(relay), Some(relay_state)) = (&mut self.player, relay_state) {
             relay_state.offer(relay);
         }
-        let (roots, blob_buffer) = (self.roots_announcement(), self.player.blob_buffer_mut());
+        let word = self.announcement.zip(self.player.root_has_announcement());
+        let blob_buffer = self.player.blob_buffer_mut();
         if announcements.command.is_none_or(|it| it.is_handed_in) {
             (announcements.outgoing.iter()).for_each(|it| blob_buffer.offer(it.label, &it.bytes));
         }
-        // A restart or a new epoch clears what was delivered, and all would then press to hand it in.
-        roots.inspect(|&label| blob_buffer.note_delivered(label));
+        word.inspect(|&(label, has_it)| blob_buffer.note_roots_word(label, has_it));
     }
 
     /// Hands the player a rover's entry and blobs, once the entry is saved.
@@ -135,8 +133,8 @@ impl Round {
                 let blobs = &rover.blob_buffer;
                 let urgency = blobs.lacked().map(|it| member.urgency(it, blobs)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
-                rover.is_pressed =
-                    blobs.lacked().any(|it| it.kind == Kind::Announcement) || member.is_unheard();
+                rover.announces = blobs.lacked().any(|it| it.kind == Kind::Announcement);
+                rover.is_pressed = rover.announces || member.is_unheard();
                 Some(())
             }
         }
@@ -232,8 +230,8 @@ impl Round {
                 };
                 let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
                 let plan = (self.plan).insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
-                for &it in plan.speak.iter().filter(|_| block.stage == Stage::Blobs) {
-                    rover.wrap_blob(it as usize, mix(seed, it.into()));
+                if block.stage == Stage::Blobs {
+                    rover.wrap_blobs(&plan.speak, &self.voices, seed);
                 }
             }
         }

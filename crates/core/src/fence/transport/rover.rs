@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::blob_buffer::{BlobBuffer, Lane, Way};
-use super::grant::{ANNOUNCING, COPIES, EVEN_TURNS};
+use super::grant::{COPIES, EVEN_TURNS};
 use super::spread::{self, Text};
 use crate::Discard;
 use crate::fence::Index;
@@ -14,6 +14,7 @@ use crate::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
 use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{Binding, Block, Layout, Timetable};
+use crate::wire::mix::mix;
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
 const MISSED_ECHOES: usize = 2;
@@ -34,8 +35,10 @@ pub struct Rover {
     pub(super) ask: Option<Ask>,
     /// The oldest ask that its listeners have echoed.
     pub(super) asked: [u8; 3],
-    /// The tag of its announcement, and whether the fence lacks that.
+    /// The tag of its announcement, and whether it hands that in.
     pub(super) announcement: u16,
+    pub(super) announces: bool,
+    /// Whether it has something that is worth a second reservation.
     pub(super) is_pressed: bool,
     pub(super) blob_buffer: BlobBuffer,
     pub(super) awaits_delivery: bool,
@@ -72,12 +75,8 @@ impl Cell {
         (0..self.granted.len()).filter(|&it| Some(self.granted[it]) == self.reservation)
     }
 
-    fn granted_turns(&self, urgency: u8) -> Option<Turns> {
-        let usable = if urgency >= ANNOUNCING {
-            EVEN_TURNS
-        } else {
-            !0
-        };
+    /// Those that are among the `usable`, which has a bit for each turn of the cycle.
+    fn granted_turns(&self, usable: u32) -> Option<Turns> {
         let own = usable & self.own_turns().map(|it| 1 << it).sum::<u32>();
         let cycle = self.granted.len();
         (own != 0).then_some(Turns::Some { own, cycle })
@@ -100,6 +99,7 @@ impl Rover {
             entry: None,
             urgency: 0,
             announcement: 0,
+            announces: false,
             is_pressed: false,
             ask: None,
             asked: [0; 3],
@@ -175,8 +175,12 @@ impl Rover {
                 true => Some(Turns::Shared {
                     reservation: cell.reservation?,
                 }),
-                false => cell.granted_turns(self.urgency),
+                false => cell.granted_turns(u32::MAX),
             };
+        }
+        if self.timetable.is_hail(&self.block) {
+            let hails = self.announces && self.known_clone.is_none();
+            return (hails && Some(cell.name) == self.name).then_some(Turns::Granted);
         }
         let is_kept =
             |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
@@ -230,22 +234,45 @@ impl Rover {
     }
 
     /// Whether the root has its announcement.
-    pub(super) fn root_has_announcement(&self) -> bool {
-        (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement))
+    pub(super) fn root_has_announcement(&self) -> Option<bool> {
+        (self.acceptors_holdings()).map(|it| it.has_announcement(self.announcement))
     }
 
-    /// Chooses what to send at `offset` in the blobs. It hears nothing between its turns.
-    pub(super) fn wrap_blob(&mut self, offset: usize, draw: u64) {
-        let blobs = &self.blob_buffer;
-        let is_early = self.blobs.len() < COPIES * blobs.urgent_pieces();
-        let urgent = is_early
-            .then(|| blobs.urgent_piece(self.blobs.len()))
-            .flatten();
-        if let Some(blob) =
-            urgent.or_else(|| blobs.due(&[Lane::News, Lane::Rovers], Way::Around, draw))
-        {
-            self.blob_buffer.note_sent(Way::Around, &blob);
-            self.blobs.insert(offset, CellBlob { blob });
+    /// Chooses what to send at each of the `offsets` in the blobs. It hears nothing between its turns.
+    pub(super) fn wrap_blobs(&mut self, offsets: &[u32], draws: &dyn CellDraws, seed: u64) {
+        let mut for_news = self.announcing_turns(draws);
+        // Shared turns are all its own, so it keeps every other one for its orders and its state.
+        if self.timetable.load().shares_blobs && self.timetable.format().grants() > 1 {
+            let own = for_news.iter_mut().filter(|it| **it == Act::Frame(()));
+            own.skip(1).step_by(2).for_each(|it| *it = Act::Sleep);
+        }
+        let mut others = 0;
+        for &offset in offsets {
+            let (blobs, draw) = (&self.blob_buffer, mix(seed, offset.into()));
+            let blob = if for_news.get(offset as usize) == Some(&Act::Frame(())) {
+                blobs.due(&[Lane::News], Way::Around, draw)
+            } else {
+                let is_early = others < COPIES * blobs.urgent_pieces();
+                let urgent = is_early.then(|| blobs.urgent_piece(others)).flatten();
+                others += 1;
+                urgent.or_else(|| blobs.due(&[Lane::Rovers], Way::Around, draw))
+            };
+            if let Some(blob) = blob {
+                self.blob_buffer.note_sent(Way::Around, &blob);
+                self.blobs.insert(offset as usize, CellBlob { blob });
+            }
+        }
+    }
+
+    /// The part of its plan for the blobs that is for its announcement. It is empty if it hands in none.
+    fn announcing_turns(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
+        let turns = |listener, salt| match self.turns(listener, salt)? {
+            shared @ Turns::Shared { .. } => Some(shared),
+            _ => self.cells[&listener].granted_turns(EVEN_TURNS),
+        };
+        match self.announces {
+            true => (self.rover_scheduler).plan(&self.timetable, &self.block, draws, turns),
+            false => Vec::new(),
         }
     }
 
@@ -270,6 +297,7 @@ impl Rover {
         let holdings = self.cells.get(&listener)?.holdings;
         Some(frames::Entry {
             urgency: self.urgency,
+            announces: self.announces,
             is_holder: holdings.has_announcement(self.announcement),
             row: self.entry.clone()?,
             ask: self.ask,

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
-use super::announcements::{Announcements, label_of, tag_of};
+use super::announcements::{Announcements, tag_of};
 use super::batteries;
 use super::blob_buffer::BlobBuffer;
 use super::member::Member;
@@ -435,11 +435,6 @@ impl Carrier for Fenced {
     fn hold_command(&mut self, command: Option<crate::carrier::Command>) {
         self.announcements.command = command;
         (self.round.iter_mut()).for_each(|it| it.tag_announcement(&self.announcements));
-    }
-
-    fn was_delivered(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
-        self.blob_buffer
-            .was_delivered(label_of(serial, announcement))
     }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {

@@ -34,13 +34,15 @@ pub(super) struct Acceptor {
 
 impl Acceptor {
     /// None unless this start is on the `list`, or forwards for one that is `down`. It has heard so many
-    /// frames of the gather, with its retry if it `has_retried`.
+    /// frames of the gather, with its retry if it `has_retried`. One that `lags` behind an announcement could
+    /// name no change, so it has the least merit.
     pub fn appoint(
         context: &Context,
         list: &AcceptorList,
         down: &[Index],
         watch: &Hearsay,
         (frames_heard, has_retried): (usize, bool),
+        lags: bool,
     ) -> Option<Acceptor> {
         let (layout, acceptors) = (&context.layout, &list.listed.acceptors);
         let stations = list.stations(context);
@@ -84,6 +86,7 @@ impl Acceptor {
         } else {
             grade / 2
         };
+        let grade = if lags { 0 } else { grade + 1 };
         let place = acceptors.iter().position(|&it| it == context.sign);
         Some(Acceptor {
             asks: is_first || !is_rootless,

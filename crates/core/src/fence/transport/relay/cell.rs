@@ -68,8 +68,8 @@ impl Cell {
         }
     }
 
-    pub fn admit(&mut self, rover: Sign, urgency: u8) {
-        self.reservations.hear(rover, urgency);
+    pub fn admit(&mut self, rover: Sign, urgency: u8, announces: bool) {
+        self.reservations.hear(rover, urgency, announces);
     }
 
     pub fn begin_echoes(&mut self, context: &Context, block: &Block) {

@@ -49,6 +49,7 @@ use self::naming::{AcceptorList, BestList};
 use self::roll::Roll;
 use self::route::Route;
 use self::tally::Tally;
+use super::announcements::Holding;
 use super::blob_buffer::BlobBuffer;
 use super::spread::Text;
 use super::{Drafter, gather, spread};
@@ -67,10 +68,7 @@ pub struct Relay {
     _fixed: Fixed,
     context: Context,
     block: Block,
-    /// The tag of its announcement, or 0 for none.
-    announcement: u16,
-    /// Whether it could not vote for that.
-    lacks_keys: bool,
+    announcement: Holding,
     scheduler: RelayScheduler,
     roll: Roll,
     hearsay: Hearsay,
@@ -135,8 +133,7 @@ impl Relay {
         Relay {
             _fixed: Fixed::station(),
             block: context.timetable.blocks()[0],
-            announcement: 0,
-            lacks_keys: false,
+            announcement: Holding::default(),
             scheduler: RelayScheduler::new(
                 context.layout.clone(),
                 (station, salt),
@@ -238,8 +235,8 @@ impl Relay {
                     let root_lacks = self
                         .acceptors_holdings()
                         .is_some_and(|it| it.announcement == 0);
-                    let holds = self.is_holder() || root_lacks && self.announcement != 0;
-                    (self.entries).sign(context, entry << 1 | u64::from(holds && !self.lacks_keys));
+                    let holds = self.is_holder() || root_lacks && self.announcement.tag != 0;
+                    (self.entries).sign(context, entry << 1 | u64::from(holds && !self.announcement.lacks_keys));
                 }
             }
             Gather if is_again && self.scheduler.retries => self.gathering.recall(route),
@@ -252,6 +249,7 @@ impl Relay {
                         &self.scheduler.roll_call().down(),
                         &self.last_watch,
                         heard,
+                        self.announcement.lags,
                     )
                 });
                 self.scheduler
@@ -440,7 +438,7 @@ impl Relay {
             Contest => {
                 let (rover, entry): (_, frames::Entry) = (rover?, frame.parse()?);
                 (self.gathering).add_entry(rover, &entry.row, entry.is_holder, entry.ask);
-                self.cell.admit(sign, entry.urgency);
+                self.cell.admit(sign, entry.urgency, entry.announces);
             }
             Blobs => {
                 let frames::CellBlob { blob } = frame.parse()?;
@@ -520,7 +518,7 @@ impl Relay {
 
     /// Whether it holds the root's announcement.
     fn is_holder(&self) -> bool {
-        (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement))
+        (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement.tag))
     }
 }
 
@@ -535,8 +533,8 @@ impl Relay {
         is_news
     }
 
-    pub(super) fn tag_announcement(&mut self, tag: u16, lacks_keys: bool) {
-        (self.announcement, self.lacks_keys) = (tag, lacks_keys);
+    pub(super) fn tag_announcement(&mut self, holding: Holding) {
+        self.announcement = holding;
     }
 
     /// Has it take a name from any frame, as a thief would.
@@ -632,9 +630,9 @@ impl Relay {
         Some(self.naming.best()?.listed.holdings)
     }
 
-    /// Whether the root is another station, and has its announcement.
-    pub(super) fn root_has_announcement(&self) -> bool {
-        self.is_holder() && self.naming.distance() > 0
+    /// Whether the root has its announcement, if that is another station.
+    pub(super) fn root_has_announcement(&self) -> Option<bool> {
+        (self.naming.distance() > 0).then(|| self.is_holder())
     }
 }
 

@@ -19,6 +19,7 @@ struct Admitted {
     sign: Sign,
     /// How much it wants the blobs.
     urgency: u8,
+    announces: bool,
     /// Since it was last heard.
     echoes: u32,
 }
@@ -37,12 +38,13 @@ impl ReservationTable {
         self.admitted.len().min(self.reservations)
     }
 
-    pub fn hear(&mut self, sign: Sign, urgency: u8) {
+    pub fn hear(&mut self, sign: Sign, urgency: u8, announces: bool) {
         match self.admitted.iter_mut().find(|it| it.sign == sign) {
             Some(known) => known.echoes = 0,
             None => self.admitted.push(Admitted {
                 sign,
                 urgency,
+                announces,
                 echoes: 0,
             }),
         }
@@ -51,8 +53,10 @@ impl ReservationTable {
     /// Gives out the blobs in a cycle of up to so many `turns`, unless it has given them.
     pub fn grant(&mut self, turns: usize) {
         if self.granted.is_empty() {
-            let urgencies = self.admitted[..self.given()].iter().map(|it| it.urgency);
-            self.granted = grant::cycle(&Vec::from_iter(urgencies), turns);
+            let given = &self.admitted[..self.given()];
+            let urgencies = Vec::from_iter(given.iter().map(|it| it.urgency));
+            let announcer = given.iter().position(|it| it.announces);
+            self.granted = grant::cycle(&urgencies, announcer, turns);
         }
     }
 
@@ -75,7 +79,7 @@ impl ReservationTable {
 
     fn due(&self) -> Vec<usize> {
         let mut places = Vec::from_iter(0..self.admitted.len());
-        places.sort_by_key(|&it| self.admitted[it].echoes);
+        places.sort_by_key(|&it| (!self.admitted[it].announces, self.admitted[it].echoes));
         places.truncate(ECHOED);
         places
     }
@@ -86,7 +90,7 @@ impl ReservationTable {
 fn blobs_stay_with_the_reservation_that_they_were_given_to() {
     let mut reservation_table = ReservationTable::new(2);
     for number in [0, 1] {
-        reservation_table.hear(Sign::new(number, 2, 0), 1 + number as u8);
+        reservation_table.hear(Sign::new(number, 2, 0), 1 + number as u8, false);
         reservation_table.grant(1);
         assert_eq!(
             reservation_table.granted,

@@ -3,6 +3,7 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
+use super::super::announcements::Holding;
 use super::context::Context;
 use super::hearsay::{HeardListener, Hearsay};
 use super::naming::AcceptorList;
@@ -147,7 +148,7 @@ impl Roll {
         context: &Context,
         scheduler: &RelayScheduler,
         hearsay: &Hearsay,
-        announcement: u16,
+        announcement: Holding,
     ) -> Option<AcceptorList> {
         let roll_call = scheduler.roll_call();
         roll_call.conclude(&mut self.link_estimates);
@@ -159,6 +160,7 @@ impl Roll {
         let passes = roll_call.verdict().unwrap_or_default();
         let is_weak = context.carryover.was_heard_badly
             || self.was_heard_badly()
+            || announcement.lags
             || hearsay.is_exposed(&context.layout)
             || 3 * self.answers.len() < passes.len()
             || passes.into_iter().map(steadiness).sum::<i32>() <= 0;
@@ -169,7 +171,7 @@ impl Roll {
             false => self.seniors.contains(it),
         };
         let heard = answered.chain(further);
-        AcceptorList::of_root(context, heard, is_weak, announcement, is_senior)
+        AcceptorList::of_root(context, heard, is_weak, announcement.tag, is_senior)
     }
 
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
