@@ -42,8 +42,8 @@ The first draft let invitations grow with the rows. On LoRa that is beyond what 
 
 | Census of 800 rovers | Before | After |
 |---|---|---|
-| A row's values, and the longest row | 5 and 15 bytes | 8 and 24 |
-| Air on 30 km of winding floor | 0.94 s | 1.17 s |
+| A row's values, and the longest row | 5 and 15 bytes | 8 and 23 |
+| Air on 30 km of winding floor | 0.94 s | 1.16 s |
 | Retries | 0.25 s | 0.33 s |
 | Air on the fence of 11 colours | 0.72 s | 0.94 s |
 | That on LoRa | under 65 s | 72 s |
@@ -51,3 +51,5 @@ The first draft let invitations grow with the rows. On LoRa that is beyond what 
 `AIMED_AIR_SECONDS` took contests away from any fleet that would have passed 0.949 s, and fences of 11 colours never got theirs. Both rules are gone, and are part of these figures. A cell now has time for a whole camp unless the run would take over half its period.
 
 The gather first kept its allowance of 2 bytes beside a row's values. A first run with a flood then counted 476 of 481, since every row had a claim. With 3 bytes it passes.
+
+For whoever wants the air back: each byte of the longest row costs 6 ms of contests, and each byte of a row's values about 25 ms in all. The census uses 2 bits of its byte of makeup, so 14 check bits would save one. The room for a third start's salt is 3 bytes.

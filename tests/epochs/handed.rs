@@ -11,7 +11,9 @@ fn a_rover_hands_a_theft_in_again_once_every_relay_has_forgotten_it() {
     let theft = fleet.change("stolen fleet 5");
     let timing = Timing::of(&fleet.scenario().class);
     let mut blocks = (0..).map(|it| timing.block(it));
-    let slot = (blocks.find(|it| it.kind == PhaseKind::Delivery)).unwrap().end_slot();
+    let slot = (blocks.find(|it| it.kind == PhaseKind::Delivery))
+        .unwrap()
+        .end_slot();
     fleet.run(&format!("steer air hold 2 --slot {slot} --wait"));
     let relays = ROVERS..fleet.scenario().stations.len();
     fleet.stations.retain(|id, _| !relays.contains(id));

@@ -218,6 +218,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     fn hold_command(&mut self, _command: Option<Command>) {}
 
+    /// Whether it has been given the decision of `run`. Only a fence is asked.
+    fn has_decision(&self, _run: Run) -> bool {
+        false
+    }
+
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         Vec::new()
     }

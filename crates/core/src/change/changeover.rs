@@ -258,7 +258,9 @@ impl Changeover {
         };
         let (epoch, bytes) = (&pending.epoch, &self.blob[usize::from(!is_committed)..]);
         // The lowest goes first on the air, and that is the one which stations would keep.
-        let kind = [is_committed, epoch.is_theft, true].iter().position(|&it| it);
+        let kind = [is_committed, epoch.is_theft, true]
+            .iter()
+            .position(|&it| it);
         let turn = (kind.unwrap_or_default() as Serial) << (Serial::BITS - 2) | !epoch.serial >> 2;
         let follower = (self.follower.as_ref()).map(|it| [&[FOLLOWER], &it[..]].concat());
         let follower = follower.as_deref().map(|it| (Serial::MAX, it));

@@ -112,10 +112,11 @@ impl Class {
         let mut timetable = self.quickest(shape, chosen);
         // The other half of an invitation's slack is for what is added below.
         let full_invited = self.shortest_invitation(shape, chosen) + MORE_INVITED_SECONDS / 2.0;
-        while self.invited_in(&timetable) > full_invited
-            && usize::from(chosen.fewer_rounds) < ROUNDS / 2
-        {
+        while self.invited_in(&timetable) > full_invited {
             chosen.fewer_rounds += 1;
+            if usize::from(chosen.fewer_rounds) > ROUNDS / 2 {
+                (chosen.row_size, chosen.fewer_rounds) = (RowSize::Short, 0);
+            }
             timetable = self.quickest(shape, chosen);
         }
         let period_s = self.period_for(run_ns(&timetable, sync_ms));
@@ -166,6 +167,7 @@ impl Class {
             &|it| it.has_time_for_urgent = wanted.bundle_len > 0,
             most_ns,
         );
+        add(&|it| it.has_time_for_thefts = true, most_ns);
         // So may the beacon.
         let spare_ns = save_ns.min(period_ns.saturating_sub(run_ns(&timetable, save_ms)));
         (chosen.beacon_slots, chosen.beacon_len) = timetable.fullest_beacon(spare_ns);
@@ -199,6 +201,7 @@ impl Class {
             is_roomy: it.is_roomy,
             fetch_displaces_rows: it.fetch_displaces_rows,
             has_time_for_urgent: it.has_time_for_urgent,
+            has_time_for_thefts: it.has_time_for_thefts,
             more_contests: it.more_contests,
             fewer_rounds: it.fewer_rounds,
             longest_row: load.longest_row

@@ -28,7 +28,7 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first eight.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first nine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -38,6 +38,7 @@ pub struct FenceChoices {
     pub is_roomy: bool,
     pub fetch_displaces_rows: bool,
     pub has_time_for_urgent: bool,
+    pub has_time_for_thefts: bool,
     pub more_contests: u8,
     pub row_size: RowSize,
     pub fewer_rounds: u8,

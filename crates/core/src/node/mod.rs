@@ -177,7 +177,8 @@ impl Node {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
         if let Some(proposal) = Unproven::interrupted(&node.fleet, store)? {
-            node.hold_unproven(&proposal, proposal.settle(&node.fleet).1.as_ref());
+            let it = proposal.settlement(&node.fleet);
+            node.hold_unproven(&proposal, it.decision.as_ref(), &it.earlier);
         }
         let mut recent = node.recent();
         recent.read(store)?;

@@ -1,11 +1,12 @@
 //! One run at a station: what passes between its carrier and its account, and when.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::{Event, Node, Worked};
 use crate::account::Decided;
-use crate::snapshot::Proposal;
 use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::{Page, Proposal};
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::storage::store::encode;
 use crate::{Decision, Record, Run, Slot, Time};
@@ -132,10 +133,10 @@ impl Node {
             (self.account.saver).save_record(encode(Record::Asks, &self.asks));
         }
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
-        let (snapshot, decision) = settled
-            .map(|it| (Arc::new(it.snapshot), it.decision))
-            .unzip();
-        let decision = decision.flatten();
+        let (snapshot, decision, earlier) = match settled.map(|it| it.settlement) {
+            Some(it) => (Some(Arc::new(it.snapshot)), it.decision, it.earlier),
+            None => Default::default(),
+        };
         if let Some(snapshot) = &snapshot {
             carrier.hold_snapshot(snapshot.clone());
             self.account.take_snapshot(snapshot.clone());
@@ -146,7 +147,7 @@ impl Node {
                 decision
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
-                self.prove(proposal);
+                self.prove(proposal, earlier);
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
                 } else {
@@ -157,7 +158,9 @@ impl Node {
                     });
                 }
             }
-            None => (proposal.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
+            None => {
+                (proposal.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref(), &earlier))
+            }
         }
         self.save_link_estimates();
         if !self.fleet.is_rover(self.id) || self.may_have_lost_commit && decided.is_none() {
@@ -180,17 +183,28 @@ impl Node {
             && (self.account.saver.unsaved()).any(|it| it.run == run && it.decision.is_none())
     }
 
-    pub(super) fn hold_unproven(&mut self, proposal: &Proposal, decision: Option<&Decision>) {
-        self.unproven.hold(&self.fleet, proposal, decision);
+    pub(super) fn hold_unproven(
+        &mut self,
+        proposal: &Proposal,
+        decision: Option<&Decision>,
+        earlier: &[(Page, Decision)],
+    ) {
+        self.unproven.hold(&self.fleet, proposal, decision, earlier);
         self.save_unproven();
     }
 
-    /// Learns the results that a `decided` proposal builds on, and passes them on.
-    fn prove(&mut self, decided: &Proposal) {
-        if self.unproven.is_empty() {
+    /// Learns the results that a `decided` proposal builds on, and passes them on. It has brought the `earlier` ones.
+    fn prove(&mut self, decided: &Proposal, earlier: Vec<(Page, Decision)>) {
+        if self.unproven.is_empty() && earlier.is_empty() {
             return;
         }
-        let proven = self.unproven.prove(&self.fleet, decided);
+        let mut proven = self.unproven.prove(&self.fleet, decided);
+        for (Page { run, .. }, decision) in earlier {
+            let is_known = self.carrier.as_ref().is_some_and(|it| it.has_decision(run));
+            if !is_known && proven.iter().all(|it| it.0 != run) {
+                proven.push((run, decision));
+            }
+        }
         for (run, decision) in &proven {
             (self.carrier.iter_mut())
                 .for_each(|it| it.hold_decision(*run, PackedDecision::of(decision)));

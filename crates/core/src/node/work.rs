@@ -4,7 +4,7 @@ use alloc::sync::Arc;
 
 use super::Node;
 use crate::algorithms::{Values, contain};
-use crate::snapshot::{Proposal, Snapshot};
+use crate::snapshot::{Proposal, Settlement, Snapshot};
 use crate::{Decision, FieldKind, Fleet, Run, StationId, Time};
 
 /// The running of the algorithm for one run. A driver may [do](Self::run) it away from its node.
@@ -33,12 +33,9 @@ impl Worked {
     }
 }
 
-/// What a proposal leaves.
 #[derive(Clone)]
 pub(super) struct Settled {
-    pub snapshot: Snapshot,
-    /// None if the algorithm failed.
-    pub decision: Option<Decision>,
+    pub settlement: Settlement,
     pub memos: Values,
 }
 
@@ -46,16 +43,15 @@ impl Work {
     /// Runs the algorithm.
     pub fn run(self) -> Worked {
         let settled = self.proposal.as_ref().map(|proposal| {
-            let (snapshot, decision) = proposal.settle(&self.fleet);
-            let own = decision.as_ref().filter(|_| self.fleet.is_rover(self.id));
+            let settlement = proposal.settlement(&self.fleet);
+            let own = settlement
+                .decision
+                .as_ref()
+                .filter(|_| self.fleet.is_rover(self.id));
             let memos = own
                 .map(|it| self.memos(proposal.run(), it))
                 .unwrap_or_default();
-            Settled {
-                snapshot,
-                decision,
-                memos,
-            }
+            Settled { settlement, memos }
         });
         if settled.is_none() && self.fleet.is_rover(self.id) {
             self.snapshot.rehearse(&self.fleet);

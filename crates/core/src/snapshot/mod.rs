@@ -27,6 +27,7 @@ mod settle;
 mod tests;
 #[cfg(test)]
 mod tests_of_sealing;
+mod unread;
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;
@@ -45,6 +46,7 @@ pub(crate) use self::proposal::{Papers, Proposal, WhyNot};
 pub(crate) use self::replica::{Inputs, Replica};
 pub(crate) use self::row_cipher::RowCipher;
 use self::rows::{Row, Rows};
+pub(crate) use self::settle::Settlement;
 use crate::chain::Header;
 pub(crate) use crate::chain::Version;
 use crate::{Field, Fleet, Run, StationId};

@@ -9,7 +9,8 @@ use super::enclosed::{Enclosed, Role, mark_of};
 use super::entry::Standing;
 use super::orders::wait_of;
 use super::rows::Row;
-use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, block, tells_joining};
+use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, tells_joining};
+use super::unread::Setting;
 use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
 use crate::chain::{Entrant, Header};
@@ -18,6 +19,10 @@ use crate::{Fleet, KEPT_RUNS, Run, StationId};
 
 /// A proposal with entries leaves this much of its room, so that one with none fits on it, whatever its header.
 pub(super) const HEAD_GROWTH: usize = 32;
+
+/// Rovers are left out to keep the results of at most so many runs that none has read. With visitors that never
+/// return, there would be no end to that.
+const MOST_UNREAD: usize = 4;
 
 /// The newest proposal that a relay holds. That is all which the next one needs, and any rover can open it.
 #[derive(Clone)]
@@ -53,6 +58,8 @@ struct Cut {
     salts: usize,
     /// How often the snapshot's lists are halved.
     halvings: usize,
+    /// Whether the run's own step has its [`Setting`].
+    has_setting: bool,
 }
 
 impl Hash for Replica {
@@ -150,6 +157,12 @@ impl Replica {
             .states
             .iter()
             .for_each(|it| enclosures.take_state(it));
+        let held = entries.iter().filter_map(|it| it.1.entry.snapshot);
+        enclosures.note_read(
+            held.filter(|&it| Some(it) <= self.version())
+                .map(|it| it.run)
+                .max(),
+        );
         let mut left = Some(lengths.enclosures - lengths.state);
         let urgent = inputs.urgent.iter().take_while(|it| {
             left = left.and_then(|left| left.checked_sub(it.1.len()));
@@ -163,6 +176,7 @@ impl Replica {
             has_orders: urgent == inputs.urgent.len(),
             urgent,
             halvings: 0,
+            has_setting: true,
         };
         let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH);
         loop {
@@ -189,16 +203,28 @@ impl Replica {
     fn cut_more(&self, cut: &mut Cut, mut draft: SealedProposal) -> bool {
         let (run, base) = (draft.snapshot.run(), self.snapshot());
         let owed = &cut.enclosures.steps;
-        let displaces = |alias| (owed.iter()).any(|it| base.rows.run(alias) == Some(it.page.run));
+        let displaces = |alias| owed.iter().any(|it| it.needs(&base.row(alias)));
+        let unread = Vec::from_iter(
+            owed.iter()
+                .filter(|it| it.setting.is_some())
+                .map(|it| Some(it.page.run)),
+        );
+        // Another shift may have read a run. Only a member that comes back without it shows that it may be lost.
+        let is_missed = (cut.entries.iter()).any(|it| unread.contains(&base.rows.run(it.0)));
+        let is_worth_members = is_missed && unread.len() <= MOST_UNREAD && cut.entries.len() > 1;
         let aliases = || cut.entries.iter().map(|it| it.0);
         let displacers = Vec::from_iter(aliases().filter(|&it| displaces(it)));
         // Only an algorithm's own state needs every step. Senders repeat their orders, and the census elects.
-        let may_forget =
-            !owed.is_empty() && self.fleet.needs().states.iter().all(|it| it == CENSUS);
+        let may_forget = !owed.is_empty()
+            && unread.is_empty()
+            && self.fleet.needs().states.iter().all(|it| it == CENSUS);
         let claimants = cut.entries.iter().filter(|it| it.1.entry.claim.is_some());
         let claimants = Vec::from_iter(claimants.map(|it| it.0));
         let mut leaving = Vec::new();
-        if may_forget && (!displacers.is_empty() || !cut.has_orders) {
+        // A rover that is left out for a result's sake reads that, and is counted in the next run.
+        if !unread.is_empty() && !is_worth_members {
+            cut.enclosures.note_read(run);
+        } else if may_forget && (!displacers.is_empty() || !cut.has_orders) {
             cut.enclosures.forget_steps();
         } else if core::mem::take(&mut cut.has_orders) {
         } else if !displacers.is_empty() {
@@ -209,6 +235,7 @@ impl Replica {
             cut.halvings += 1;
         } else if cut.urgent > 0 {
             cut.urgent /= 2;
+        } else if cut.enclosures.note_read(run) || core::mem::take(&mut cut.has_setting) {
         } else if !cut.entries.is_empty() {
             leaving = Some(claimants)
                 .filter(|it| !it.is_empty())
@@ -254,10 +281,7 @@ impl Replica {
         enclosures.bundles.retain(|it| cut.enclosures.needs(it));
         (enclosures.bundles).extend(self.urgent(&snapshot, inputs).take(cut.urgent));
         for &(alias, _) in entries.iter().filter(|it| is_member(it.0)) {
-            let mut owed = enclosures.steps.iter_mut();
-            if let Some(step) = owed.find(|it| base.rows.run(alias) == Some(it.page.run)) {
-                step.displaced.push((alias, block(base.row(alias).values)));
-            }
+            (enclosures.steps.iter_mut()).for_each(|it| it.keep(alias, &base.row(alias)));
         }
         let bundle = |alias| {
             let all = [inputs.rows, inputs.bundles];
@@ -288,7 +312,8 @@ impl Replica {
                 follows: base.run(),
                 after: base.last_counted(),
                 standings: Standing::pack(header.run, &entries),
-                bundles: Vec::new(),
+                setting: (cut.has_setting)
+                    .then(|| Setting::of(&self.fleet, &snapshot, inputs.relays_down)),
                 is_brief: is_long && !cut.has_orders,
                 displaced: Vec::new(),
             });

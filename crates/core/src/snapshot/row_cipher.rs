@@ -14,8 +14,9 @@ use super::orders::{self, Brought, Note};
 use super::rows::{Rows, makeup_at, makeup_of, rovers};
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, words};
 use super::settle::{Arrears, Owed, Receipts};
+use super::unread::Absences;
 use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
-use crate::algorithms::{Values, term_field};
+use crate::algorithms::{TALLY_FIELD, Values, term_field};
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::room::{MAKEUP_BITS, tallies};
 use crate::fleet::lengths::sealed::{
@@ -255,7 +256,8 @@ impl RowCipher {
         self.shared(bytes, || {
             let read = SealedProposal::from_bytes(&self.fleet, bytes)?;
             let (enclosed, run) = (&read.enclosures, read.snapshot.run()?);
-            let (mut snapshot, mut arrears) = (self.open_rows(&read)?, Arrears::default());
+            let ((mut snapshot, mut is_whole), mut arrears) =
+                (self.open_rows(&read)?, Arrears::default());
             if let Some((epoch, bytes)) = &enclosed.state {
                 let (sealing, states) = (self.sealing(*epoch), &mut snapshot.states);
                 // A state that a relay has garbled would otherwise stop every run.
@@ -271,6 +273,7 @@ impl RowCipher {
             };
             snapshot.states = self.own.layout.states.iter().map(state).collect();
             let mut proposal = read.proposal(&self.fleet, snapshot);
+            let mut unread = Vec::new();
             for step in &enclosed.steps {
                 let (receipts, owed) =
                     self.open_step(step, &enclosed.bundles, &mut proposal.snapshot, run)?;
@@ -278,11 +281,14 @@ impl RowCipher {
                     (proposal.letters, proposal.notes) = (owed.letters, owed.notes);
                     arrears.own = Some(receipts);
                 } else {
+                    is_whole &= !owed.is_garbled;
+                    let absences = self.open_setting(step, enclosed, &owed, &proposal.snapshot);
+                    unread.extend(absences.filter(|_| is_whole));
                     arrears.earlier.push((receipts, owed));
                 }
             }
             arrears.forgotten = enclosed.forgotten;
-            proposal.owe(&self.fleet, arrears);
+            proposal.owe(&self.fleet, arrears, &unread);
             Some(proposal)
         })
     }
@@ -297,13 +303,14 @@ impl RowCipher {
         )
     }
 
-    /// The rows that a step has written still have their memos.
-    fn open_rows(&self, read: &SealedProposal) -> Option<Snapshot> {
+    /// The rows that a step has written still have their memos. They come with whether all have passed their checks.
+    fn open_rows(&self, read: &SealedProposal) -> Option<(Snapshot, bool)> {
         let (sealed, enclosed) = (&read.snapshot, &read.enclosures);
         let mut snapshot = renamed(sealed, &self.fleet, |alias| self.id_of(alias));
         let handed = |alias| (enclosed.handed).filter(|it| sealed.rows.run(alias) <= Some(it.run));
         let epoch =
             |alias| handed(alias).map_or_else(|| sealed.row(alias).name.epoch, |it| it.epoch);
+        let mut is_whole = true;
         let aliases = || sealed.ids().filter(|&it| has_values(sealed, it));
         for sealed_in in BTreeSet::from_iter(aliases().map(epoch)) {
             let sealing = self.sealing(sealed_in);
@@ -316,6 +323,7 @@ impl RowCipher {
                 }
                 let is_closed = row.name.run < sealed.season_from();
                 let values = sealing.open_values(tweak, row.values);
+                is_whole &= values.is_some();
                 (row.values, row.makeup) = values.or(is_closed.then(Plain::default))?;
                 row.claim_salt = snapshot.row(self.id_of(alias)).claim_salt;
                 if !(enclosed.steps.iter()).any(|it| Some(it.page.run) == row.name.run) {
@@ -324,7 +332,7 @@ impl RowCipher {
                 snapshot.rows.set(self.id_of(alias), row);
             }
         }
-        Some(snapshot)
+        Some((snapshot, is_whole))
     }
 
     /// Completes the terms of its members. If it is from before `now`, it takes their memos out of the `snapshot`.
@@ -358,6 +366,7 @@ impl RowCipher {
                 None => (row.name.run == Some(run)).then_some(row.values),
             };
             let Some(mut values) = values else {
+                owed.is_garbled |= displaced.is_some();
                 continue;
             };
             if let Some(term) = term.filter(|&it| values[it] != 0) {
@@ -387,6 +396,40 @@ impl RowCipher {
             is_brief: step.is_brief,
         };
         Some((receipts, owed))
+    }
+
+    /// That of an earlier `step`, if it has kept one whose rows open.
+    fn open_setting(
+        &self,
+        step: &Step,
+        enclosed: &Enclosures,
+        owed: &Owed,
+        snapshot: &Snapshot,
+    ) -> Option<Absences> {
+        let setting = step.setting.as_ref()?;
+        let rows = snapshot.ids().map(|id| snapshot.row(id));
+        let absent = rows.filter(|it| setting.has_absent(step.page.run, it));
+        let covered = setting.covered.iter().map(|it| {
+            let handed = enclosed.handed.filter(|handed| it.page.run <= handed.run);
+            let Page { epoch, run } = handed.unwrap_or(it.page);
+            let tweak = tweak(it.alias, Some(run), handed.is_some());
+            Some(self.sealing(epoch).open_values(tweak, words(&it.block))?.0)
+        });
+        let tally = self
+            .fleet
+            .fields()
+            .iter()
+            .position(|it| it.name == TALLY_FIELD);
+        let tallies = (absent.map(|it| Some(it.values)).chain(covered))
+            .map(|it| it.map(|values| tally.map_or(0, |at| u64::from(values[at]))));
+        let mut members = owed.members.clone();
+        members.sort_unstable();
+        setting.opened(
+            &self.fleet,
+            step.page,
+            &members,
+            tallies.sum::<Option<_>>()?,
+        )
     }
 
     /// Results for rovers that missed them. The batch has padded each.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::enclosed::{Enclosed, Role};
 use super::entry::{Standing, has_values};
 use super::grid::Grid;
-use super::rows::{RUN_COLUMNS, Rows, rovers};
+use super::rows::{RUN_COLUMNS, Row, Rows, rovers};
+use super::unread::Setting;
 use super::{Caveat, Entry, Page, Proposal, Snapshot};
 use crate::algorithms::{BID_BITS, Values};
 use crate::fleet::table_history::ranges;
@@ -67,12 +68,29 @@ pub(super) struct Step {
     pub after: Option<Run>,
     /// A column of each entrant's [`Standing`].
     pub standings: Vec<u8>,
-    /// Only a stored proposal can have its bundles here.
-    pub bundles: Vec<Vec<u8>>,
+    /// None once a rover has held the run's proposal, or a later one.
+    pub setting: Option<Setting>,
     /// Whether all but the newest receipts are to be dropped, for room.
     pub is_brief: bool,
     /// Those of its rows that a later run has written over.
     pub displaced: Vec<(StationId, Vec<u8>)>,
+}
+
+impl Step {
+    /// Whether it would have to [keep](Self::keep) a copy of this `row`.
+    pub fn needs(&self, row: &Row) -> bool {
+        let is_absent = |it: &Setting| it.has_absent(self.page.run, row);
+        row.name.run == Some(self.page.run) || self.setting.as_ref().is_some_and(is_absent)
+    }
+
+    /// Keeps what it needs of a `row` that is about to be written over.
+    pub fn keep(&mut self, alias: StationId, row: &Row) {
+        if row.name.run == Some(self.page.run) {
+            self.displaced.push((alias, block(row.values)));
+        } else if let Some(setting) = &mut self.setting {
+            setting.cover(self.page.run, alias, row);
+        }
+    }
 }
 
 impl Enclosures {
@@ -84,7 +102,22 @@ impl Enclosures {
             self.steps.drain(..=place);
             self.state = Some((self.epoch, state.to_vec()));
             self.forgotten.take_if(|&mut it| it <= page.run);
+            self.doubt_orders();
         }
+    }
+
+    /// Which orders a run carried follows from the receipts that it had. Once those change, its result cannot be told.
+    fn doubt_orders(&mut self) {
+        let has_orders =
+            |run| (self.bundles.iter()).any(|it| it.role != Role::Heard && it.run == run);
+        let steps = self.steps.iter_mut().filter(|it| has_orders(it.page.run));
+        steps.for_each(|it| it.setting = None);
+    }
+
+    /// Notes that some rover has the result of each run up to this one. Returns whether that is news.
+    pub fn note_read(&mut self, run: Option<Run>) -> bool {
+        let read = self.steps.iter_mut().filter(|it| Some(it.page.run) <= run);
+        read.filter_map(|it| it.setting.take()).count() > 0
     }
 
     pub fn forget_steps(&mut self) {
@@ -98,6 +131,7 @@ impl Enclosures {
 
     /// Returns whether any step had some.
     pub fn forget_orders(&mut self) -> bool {
+        self.doubt_orders();
         let run = self
             .bundles
             .iter()
@@ -270,14 +304,6 @@ impl SealedProposal {
         }
         snapshot.rows = Rows(grid.into());
         enclosures.bundles = Enclosed::read(&rest[rest.len() - bits.remaining() / 8..]);
-        for Step { page, bundles, .. } in &mut enclosures.steps {
-            (enclosures.bundles).extend(bundles.drain(..).map(|bytes| Enclosed {
-                epoch: page.epoch,
-                run: page.run,
-                role: Role::Carried,
-                bytes,
-            }));
-        }
         Some(SealedProposal {
             snapshot,
             follows,

@@ -9,12 +9,16 @@ use serde_json::{Value, json};
 use super::entry::{Standing, bid_field};
 use super::orders::{Letter, Note};
 use super::rows::rovers;
-use super::{Proposal, Snapshot};
+use super::unread::Absences;
+use super::{Page, Proposal, Snapshot};
 use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, places, rearranged, shown};
 use crate::{Decision, Field, Fleet, Member, Run, ScheduleKind, StationId};
 
 /// Names a proposal's [`Arrears`]. They lie among its states, so they are saved with them.
 const ARREARS: &str = "\0arrears";
+
+/// Names the [`Absences`] of the earlier runs among them whose results no rover may have.
+const UNREAD: &str = "\0unread";
 
 /// In a proposal that release 0.14.0 has saved, this names runs whose steps are owed and whose rows are whole.
 const UNSETTLED: &str = "\0unsettled";
@@ -55,14 +59,29 @@ pub(super) struct Owed {
     pub inputs: Vec<u32>,
     pub letters: Vec<(StationId, Letter)>,
     pub notes: Vec<(StationId, Note)>,
+    /// Whether a member is missing, since its row has failed its check.
+    #[serde(skip)]
+    pub is_garbled: bool,
+}
+
+/// What a proposal leaves.
+#[derive(Clone)]
+pub(crate) struct Settlement {
+    pub snapshot: Snapshot,
+    /// None if the algorithm fails: the rows stand, but no state changes and no order is carried.
+    pub decision: Option<Decision>,
+    /// Those of the runs that it builds on and that no rover may have read, oldest first.
+    pub earlier: Vec<(Page, Decision)>,
 }
 
 type Carried<'a> = (&'a [(StationId, Letter)], &'a [(StationId, Note)]);
 
 impl Proposal {
-    pub(super) fn owe(&mut self, fleet: &Fleet, arrears: Arrears) {
+    pub(super) fn owe(&mut self, fleet: &Fleet, arrears: Arrears, unread: &[Absences]) {
         let bytes = postcard::to_allocvec(&(fleet.fields(), arrears)).expect("plain data");
         self.snapshot.states.insert(ARREARS.into(), bytes);
+        let unread = postcard::to_allocvec(unread).expect("plain data");
+        self.snapshot.states.insert(UNREAD.into(), unread);
     }
 
     /// No run that it builds on had members after this one.
@@ -72,39 +91,61 @@ impl Proposal {
         (arrears.and_then(|it| it.1.own)).map_or(self.follows, |it| it.after)
     }
 
-    /// The snapshot that the proposal leaves, and its decision. If the algorithm fails there is none: the
-    /// rows stand, but no state changes and no order is carried.
+    /// Two parts of its [`Settlement`].
     pub fn settle(&self, fleet: &Fleet) -> (Snapshot, Option<Decision>) {
-        let mut snapshot = self.snapshot.clone();
+        let it = self.settlement(fleet);
+        (it.snapshot, it.decision)
+    }
+
+    pub fn settlement(&self, fleet: &Fleet) -> Settlement {
+        let (mut snapshot, mut earlier) = (self.snapshot.clone(), Vec::new());
+        let unread = snapshot.states.remove(UNREAD).unwrap_or_default();
+        let unread: Vec<Absences> = postcard::from_bytes(&unread).unwrap_or_default();
         let unsettled = snapshot.states.remove(UNSETTLED).unwrap_or_default();
         for &run in unsettled.as_chunks().0 {
-            snapshot.step(fleet, Run::from_le_bytes(run), None, (&[], &[]));
+            snapshot.step(fleet, Run::from_le_bytes(run), None, (&[], &[]), None);
         }
         let arrears = snapshot.states.remove(ARREARS);
         if let Some((fields, arrears)) =
             arrears.and_then(|it| postcard::from_bytes::<(Vec<_>, _)>(&it).ok())
         {
-            snapshot.catch_up(fleet, &fields, arrears);
+            earlier = snapshot.catch_up(fleet, &fields, arrears, &unread);
         }
         let mut decision = snapshot.step(
             fleet,
             self.run(),
             self.follows,
             (&self.letters, &self.notes),
+            None,
         );
-        if let Some(Value::Object(result)) = decision.as_mut().map(|it| &mut it.result)
-            && fleet.class().schedule == ScheduleKind::Cells
-        {
-            result.insert(RELAYS_DOWN.into(), json!(self.relays_down));
-        }
+        (decision.iter_mut()).for_each(|it| name_relays_down(fleet, it, &self.relays_down));
         let is_void = snapshot.header().is_some_and(|it| it.is_void());
-        (snapshot, decision.filter(|_| !is_void))
+        Settlement {
+            snapshot,
+            decision: decision.filter(|_| !is_void),
+            earlier,
+        }
+    }
+}
+
+fn name_relays_down(fleet: &Fleet, decision: &mut Decision, ids: &[StationId]) {
+    if let Value::Object(result) = &mut decision.result
+        && fleet.class().schedule == ScheduleKind::Cells
+    {
+        result.insert(RELAYS_DOWN.into(), json!(ids));
     }
 }
 
 impl Snapshot {
-    /// The inputs of the `arrears` are of these `fields`.
-    fn catch_up(&mut self, fleet: &Fleet, fields: &[Field], arrears: Arrears) {
+    /// The inputs of the `arrears` are of these `fields`. Returns the decisions of the `unread` runs.
+    fn catch_up(
+        &mut self,
+        fleet: &Fleet,
+        fields: &[Field],
+        arrears: Arrears,
+        unread: &[Absences],
+    ) -> Vec<(Page, Decision)> {
+        let (mut decisions, mut dispatched) = (Vec::new(), Vec::new());
         let (mut season, places) = (arrears.season, places(fields, fleet.fields()));
         let mut begin = |snapshot: &mut Snapshot, next, receipts: Option<&Receipts>| {
             if core::mem::replace(&mut season, next) != next {
@@ -116,6 +157,7 @@ impl Snapshot {
                     .then(|| snapshot.forget_dispatches_but(it.after));
             }
         };
+        dispatched.extend(self.dispatches.iter().map(|it| (it.from, it.content)));
         if let Some(run) = arrears.forgotten.filter(|_| bid_field(fleet).is_some()) {
             self.forget_orders_of(run);
         }
@@ -129,26 +171,37 @@ impl Snapshot {
                 (row.name.run, row.values) = (Some(owed.run), rearranged(input, &places));
                 self.rows.set(id, row);
             }
-            self.step(
-                fleet,
-                owed.run,
-                receipts.follows,
-                (&owed.letters, &owed.notes),
-            );
+            // Dispatches have aged since that run, so it may have passed over a repeat that would now be carried.
+            let is_sure = |(from, it): &(_, Letter)| {
+                !dispatched.contains(&(*from, it.content()))
+                    || it.to.is_some() && !self.admits(*from, it)
+            };
+            let is_exact = owed.letters.iter().all(is_sure);
+            let absences = unread.iter().find(|it| it.page.run == owed.run);
+            let carried = (&owed.letters[..], &owed.notes[..]);
+            let decision = self.step(fleet, owed.run, receipts.follows, carried, absences);
+            if let Some((it, mut decision)) = absences.zip(decision).filter(|_| is_exact) {
+                name_relays_down(fleet, &mut decision, &it.relays_down);
+                decisions.push((it.page, decision));
+            }
+            dispatched.extend(self.dispatches.iter().map(|it| (it.from, it.content)));
             self.rows = rows;
             let added = (self.states.iter_mut()).filter(|it| !owed.states.contains(it.0));
             added.for_each(|it| it.1.clear());
         }
         begin(self, self.season(), arrears.own.as_ref());
+        decisions
     }
 
     /// Takes the step of `run`, whose members are the rows that it wrote. With none it changes nothing.
+    /// An earlier run's `absences` stand in for the other rows.
     fn step(
         &mut self,
         fleet: &Fleet,
         run: Run,
         follows: Option<Run>,
         (letters, notes): Carried,
+        absences: Option<&Absences>,
     ) -> Option<Decision> {
         let letters = Vec::from_iter(letters.iter().filter(|it| self.admits(it.0, &it.1)));
         for &(author, note) in notes {
@@ -159,7 +212,7 @@ impl Snapshot {
             orders: letters.iter().map(|(from, it)| it.shown(*from)).collect(),
             ..RunContext::default()
         };
-        let decision = self.evaluate(fleet, Some(run), &mut context)?;
+        let decision = self.evaluate(fleet, Some(run), &mut context, absences)?;
         if self.ids().any(|id| self.rows.run(id) == Some(run)) {
             // An algorithm that a later epoch added had no part in this run.
             for (name, state) in &mut self.states {
@@ -175,7 +228,7 @@ impl Snapshot {
     /// Takes about as long as settling a proposal, for a station that has none: the time that it
     /// spends must not show whether it commits.
     pub fn rehearse(&self, fleet: &Fleet) {
-        core::hint::black_box(self.evaluate(fleet, self.run(), &mut RunContext::default()));
+        core::hint::black_box(self.evaluate(fleet, self.run(), &mut RunContext::default(), None));
     }
 
     /// Runs the algorithm on the rows that `run` wrote. It leaves its states in `context`.
@@ -184,6 +237,7 @@ impl Snapshot {
         fleet: &Fleet,
         run: Option<Run>,
         context: &mut RunContext,
+        absences: Option<&Absences>,
     ) -> Option<Decision> {
         let fields = fleet.fields();
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
@@ -204,6 +258,10 @@ impl Snapshot {
             if let Some(tally) = tally.filter(|_| written >= self.season_from()) {
                 context.absent_sum += u64::from(value(tally));
             }
+        }
+        if let Some(it) = absences {
+            (context.rovers, context.absent_sum) = (it.rows, it.absent_sum);
+            excluded.clone_from(&it.excluded);
         }
         (members.iter_mut().zip(inputs.chunks(fields.len()))).for_each(|(it, own)| it.input = own);
         context.states = self.states.clone();

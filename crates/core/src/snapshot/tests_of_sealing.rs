@@ -904,7 +904,87 @@ fn a_claim_of_two_earlier_starts_takes_the_longer_row_s_room() {
         ..Claim::default()
     };
     let entry = Entry::of_lags(9, [2, 0], Some(claim), Default::default()).unwrap();
-    for (room, is_whole) in [(96, false), (128, true)] {
+    for (room, is_whole) in [(96, false), (120, true)] {
         assert_eq!(entry.fitted(&[], 9, room) == entry, is_whole);
     }
+}
+
+impl Table {
+    /// Plays a run that commits, and that no rover hears to its end. Returns the decision that they would have had.
+    fn play_unread(&mut self, is_up: impl Fn(StationId) -> bool) -> Decision {
+        let bytes = self.draft(is_up).0;
+        let proposal = self.row_cipher.open_proposal(&bytes).unwrap();
+        let (snapshot, decision) = proposal.settle(&self.fleet);
+        self.replica = Replica::from_bytes(self.fleet.clone(), &bytes).unwrap();
+        (self.snapshot, self.run) = (snapshot, self.run + 1);
+        decision.unwrap()
+    }
+
+    /// The decisions of earlier runs that the next proposal brings.
+    fn brought(&mut self, is_up: impl Fn(StationId) -> bool) -> Vec<(Run, Decision)> {
+        let bytes = self.draft(is_up).0;
+        let proposal = self.row_cipher.open_proposal(&bytes).unwrap();
+        let earlier = proposal.settlement(&self.fleet).earlier.into_iter();
+        earlier.map(|(page, it)| (page.run, it)).collect()
+    }
+}
+
+#[test]
+fn a_later_proposal_gives_exactly_the_results_that_no_rover_has_read() {
+    let (mut owed, mut brought) = (0, 0);
+    for seed in 0..60 {
+        let names =
+            [&["census"][..], &["census", "orders"], &["census", "sites"]][seed as usize % 3];
+        let (table, rng) = (
+            &mut Table::new(12, names, seed),
+            &mut SmallRng::seed_from_u64(seed),
+        );
+        let mut roles = vec![Role::Rover; 12];
+        let mut unread = BTreeMap::new();
+        for _ in 0..16 {
+            if rng.random_bool(0.2) {
+                roles[rng.random_range(6..12)] = Role::Retired;
+                table.change(roles.clone(), names, rng.random());
+            }
+            let up = rng.random::<u16>() | 1 << rng.random_range(0..6);
+            let is_up = |id| up >> id & 1 == 1;
+            for (run, decision) in table.brought(is_up) {
+                assert_eq!(
+                    Some(&decision),
+                    unread.get(&run).map(|it: &(_, _)| &it.0),
+                    "seed {seed}"
+                );
+                unread.entry(run).and_modify(|it| it.1 = true);
+            }
+            let (run, is_read) = (table.run, rng.random_bool(0.6));
+            let decision = match is_read {
+                true => table.try_play(is_up).0,
+                false => table.play_unread(is_up),
+            };
+            let is_last_unread = !is_read && !table.brought(|id| id < 6).is_empty();
+            assert!(
+                is_read
+                    || is_last_unread
+                    || names.contains(&"orders")
+                    || decision.excluded.len() == table.fleet.rovers(),
+                "seed {seed}"
+            );
+            owed += usize::from(!is_read);
+            unread.insert(run, (decision, false));
+        }
+        brought += unread.values().filter(|it| it.1).count();
+    }
+    println!("{brought} of {owed}");
+    assert!(brought > 300);
+}
+
+#[test]
+fn the_whole_fleet_s_unread_result_goes_before_the_members_of_the_next_run() {
+    let table = &mut Table::new(800, &["census"], 0);
+    table.play(|_| true);
+    let decision = table.play_unread(|id| id % 10 > 0);
+    assert_eq!(table.brought(|_| true), [(1, decision)]);
+    assert!((1..800).contains(&table.try_play(|_| true).0.excluded.len()));
+    assert_eq!(table.brought(|_| true), []);
+    assert_eq!(table.try_play(|_| true).0.excluded, [0; 0]);
 }

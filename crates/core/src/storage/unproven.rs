@@ -78,17 +78,34 @@ impl Unproven {
         write
     }
 
-    pub fn hold(&mut self, fleet: &Fleet, proposal: &Proposal, decision: Option<&Decision>) {
-        let page = proposal.page();
-        if let Some(place) = self.held.iter().position(|it| it.page == page) {
+    /// Holds a `proposal`'s decision, after those of the `earlier` runs that it has brought.
+    pub fn hold(
+        &mut self,
+        fleet: &Fleet,
+        proposal: &Proposal,
+        decision: Option<&Decision>,
+        earlier: &[(Page, Decision)],
+    ) {
+        let builds_on =
+            |page| proposal.builds_on(fleet, page) || earlier.iter().any(|it| it.0 == page);
+        for (page, decision) in earlier {
+            if self.held.iter().all(|it| it.page != *page) {
+                self.push(*page, Some(decision), builds_on);
+            }
+        }
+        if let Some(place) = self.held.iter().position(|it| it.page == proposal.page()) {
             self.held.remove(place);
             self.saved = self.saved.min(place);
         }
+        self.push(proposal.page(), decision, builds_on);
+    }
+
+    fn push(&mut self, page: Page, decision: Option<&Decision>, builds_on: impl Fn(Page) -> bool) {
         let mut pages = self.held.iter().map(|it| it.page);
         let json = decision.map(|it| serde_json::to_vec(it).expect("plain data"));
         let held = Held {
             page,
-            rests_on: pages.rfind(|&it| proposal.builds_on(fleet, it)),
+            rests_on: pages.rfind(|&it| it.run < page.run && builds_on(it)),
             json: json.unwrap_or_default(),
         };
         self.held.push(held);

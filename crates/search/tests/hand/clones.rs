@@ -54,7 +54,8 @@ fn takes_over_at_a_hundred(mut turns: Turns) {
 fn copies_of_a_new_folder_are_reported_and_counted_once() {
     let turns = &mut Turns::new(ROVERS, 10).with_a_new_copy(3);
     commit(turns, &[], 4, &[10, 3]);
-    assert!(is_reported(turns) && !is_first_counted(turns, COPY));
+    // Their salts decide which.
+    assert!(is_reported(turns) && is_first_counted(turns, X) != is_first_counted(turns, COPY));
 
     let turns = &mut Turns::new(ROVERS, 100).with_a_new_copy(100);
     commit(turns, &[], 3, &[100]);

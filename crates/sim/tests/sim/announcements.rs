@@ -236,14 +236,17 @@ fn runs_to_reach(sim: &mut Sim, up: &[StationId], first: StationId, bytes: &[u8]
     runs
 }
 
-
 /// Each station that is left when so many relays at the west end are down, and the runs that its announcement takes.
 fn runs_past_a_dead_end(scenario: &Scenario, dead: usize, step: usize) -> Vec<Option<u32>> {
     let (mut sim, relays) = (fleet(scenario), crate::fence::relays(scenario));
     sim.play_run(&mut ());
     relays[..dead].iter().for_each(|&id| sim.cut_power(id));
     sim.play_run(&mut ());
-    let up = [&relays[dead..], &crate::roots::served(scenario, &relays[..dead])].concat();
+    let up = [
+        &relays[dead..],
+        &crate::roots::served(scenario, &relays[..dead]),
+    ]
+    .concat();
     let firsts = up.iter().step_by(step);
     Vec::from_iter(firsts.map(|&id| runs_to_reach(&mut sim, &up, id, &noise(id, 750))))
 }
@@ -286,10 +289,10 @@ fn runs_to_hand_in(sim: &mut Sim, count: u16, orders: usize) -> Vec<Option<u32>>
 fn a_rover_s_own_urgent_orders_neither_delay_its_announcement_nor_wait_for_it() {
     let [without, with] = [0, 8].map(|orders| {
         let mut sim = crate::fenced_orders::start(&mut canyon(12, 1_000.0, 12));
-        sim.play_run(&mut ());
+        let run = sim.play_run(&mut ()) + 1;
         let runs = runs_to_hand_in(&mut sim, 1, orders);
-        let received = sim.outcome(1, 1).unwrap().unwrap().received;
-        assert_eq!(received.is_empty(), orders == 0);
+        let carried = decision(&sim, 1, run).unwrap().result["orders"].take();
+        assert_eq!(carried.as_array().unwrap().is_empty(), orders == 0);
         runs
     });
     assert_eq!([without, with], [[Some(1)]; 2]);
@@ -301,7 +304,10 @@ fn a_crowd_beyond_the_class_delays_no_announcement() {
     scenario.class.max_degree = 24;
     let mut sim = crate::fenced_orders::start(&mut scenario);
     assert_eq!(runs_to_hand_in(&mut sim, 8, 0), [Some(1); 8]);
-    let excluded = (0..200).find_map(|id| decision(&sim, id, 7)).unwrap().excluded;
+    let excluded = (0..200)
+        .find_map(|id| decision(&sim, id, 10))
+        .unwrap()
+        .excluded;
     assert!(excluded.len() > 20, "it is no crowd");
 }
 
@@ -316,7 +322,9 @@ fn a_root_that_lags_behind_an_announcement_leaves_the_proposal_to_another() {
         sim[0].node.announce(&[(0, &bytes)]);
         sim.play_run(&mut ());
         for id in crate::fence::relays(&scenario) {
-            sim[id].node.announce(&[(0, &bytes[..])][..usize::from(id != root || !is_hung)]);
+            sim[id]
+                .node
+                .announce(&[(0, &bytes[..])][..usize::from(id != root || !is_hung)]);
         }
         crate::fence::play_until(&mut sim, PhaseKind::Launch);
         let mut launcher = Speaks(root, false);

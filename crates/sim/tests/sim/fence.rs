@@ -94,9 +94,9 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s, with_retries_s) in [
-        ("reference", 1.0, 1.35),
-        ("802.15.4", 20.0, 30.0),
-        ("sx1262-sf5", 76.0, 107.0),
+        ("reference", 1.0, 1.45),
+        ("802.15.4", 21.0, 32.0),
+        ("sx1262-sf5", 78.0, 117.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();
@@ -495,5 +495,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "227eff02cbdabd93");
+    assert_eq!(&frames.finalize().to_hex()[..16], "2828689a79ca4452");
 }

@@ -323,3 +323,38 @@ fn a_rover_that_was_off_for_longer_than_results_are_kept_seeks_them_all_though_i
         assert_eq!(lacked.count(), 0);
     }
 }
+
+/// Every rover loses power in mid-run, and the relays commit it. In the next run they hear a decision, or do not.
+#[test]
+fn rovers_learn_the_result_of_a_run_that_only_relays_saw_to_its_end() {
+    use quiet_mesh_core::PhaseKind;
+
+    for hears_decision in [true, false] {
+        let scenario = crate::fence::canyon(6, 1_000.0, 1);
+        let (mut sim, mut twin) = (
+            crate::fence::fleet(&scenario),
+            crate::fence::fleet(&scenario),
+        );
+        for sim in [&mut sim, &mut twin] {
+            sim.play_run(&mut ());
+            sim.crash(5);
+            crate::fence::play_until(sim, PhaseKind::Gather);
+        }
+        (0..5).for_each(|id| sim.crash(id));
+        sim.play_run(&mut ());
+        twin.play_run(&mut ());
+        (0..6).for_each(|id| sim.restart(id).unwrap());
+        if !hears_decision {
+            crate::fence::play_until(&mut sim, PhaseKind::Decision);
+            sim.play_run(&mut quiet_mesh_sim::on_frames(|_, frame| frame.fill(0)));
+            assert_eq!(crate::fence::decision(&sim, 0, 2), None);
+        }
+        sim.play_run(&mut ());
+        let told = crate::fence::decision(&twin, 0, 1).unwrap();
+        assert_eq!(told.excluded, [5]);
+        for id in 0..6 {
+            let learned = sim[id].node.learned(1, &sim[id].store).unwrap();
+            assert_eq!(learned.as_ref(), Some(&told), "rover {id}");
+        }
+    }
+}

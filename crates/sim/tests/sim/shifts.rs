@@ -216,8 +216,7 @@ fn an_order_crosses_to_a_shift_that_shares_one_run_and_is_in_no_result_meanwhile
 }
 
 #[test]
-#[should_panic(expected = "it has no result")]
-fn known_issue_a_lone_rover_that_is_killed_after_the_proposal_learns_its_result() {
+fn a_lone_rover_that_is_killed_after_the_proposal_learns_its_result() {
     let mut crew = Crew::new(12, 1_000.0, "census");
     let run = crew.work(0..1, 2)["follows"].as_u64().unwrap() + 2;
     play_until(&mut crew.sim, PhaseKind::Decision);
@@ -234,7 +233,8 @@ fn known_issue_a_lone_rover_that_is_killed_after_the_proposal_learns_its_result(
 #[should_panic(expected = "it has no result")]
 fn known_issue_shifts_that_never_overlap_learn_each_other_s_results() {
     let mut crew = Crew::new(12, 1_000.0, "census");
-    crew.work(0..6, 1);
+    // The relays still have the second of these.
+    crew.work(0..6, 2);
     crew.work(6..12, 5);
     let learned = crew.sim[6].node.learned(1, &crew.sim[6].store).unwrap();
     assert!(learned.is_some(), "it has no result");

@@ -225,12 +225,11 @@ fn retries_shorten_the_air_of_a_slow_radio_too() {
     let mut class = canyon(600, 7_500.0, 1).class;
     class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
     let with = Timing::of(&class);
-    let more_contests = class.choices().fence.unwrap().more_contests;
+    let mut choices = class.choices();
     class.period_s = with.deadline_seconds() as u64 + 1;
     assert_eq!(Timing::of(&class).retry_seconds(), 0.0);
-    // That period has fewer contests too.
-    let mut choices = class.choices();
-    choices.fence.as_mut().unwrap().more_contests = more_contests;
+    // That period has fewer contests too, so this differs in nothing else.
+    choices.fence.as_mut().unwrap().crosses_twice = false;
     let (period_s, choices) = (600, Some(choices));
     class.stated = Some(quiet_mesh_core::Stated { period_s, choices });
     assert!(with.air_seconds() < Timing::of(&class).air_seconds());
@@ -356,7 +355,7 @@ fn nobody_transmits_in_a_calm_run_s_retries_and_they_save_one_that_loses_far_mor
     scenario.class.period_s = 10;
     let timing = Timing::of(&scenario.class);
     assert!(timing.period_ns == 10_000_000_000 && timing.retry_seconds() > 0.0);
-    assert!(timing.deadline_seconds() <= 4.6);
+    assert!(timing.deadline_seconds() <= 4.7);
     assert_eq!(runs_with_retries(&scenario, 0.1, 4), 0);
     assert_eq!(runs_with_retries(&scenario, 0.35, 1), 1);
 }

@@ -179,35 +179,29 @@ fn twins_that_differ_in_their_urgent_orders_sound_the_same_unless_two_rovers_sha
     assert!(record(20, true) != quiet);
 }
 
-/// The slots of the blobs in which rover 0 transmits.
-struct Turns(Vec<Vec<u64>>);
-
-impl Probe for Turns {
-    fn plans(&mut self, block: Block<'_>) {
-        let is_meant = block.layout.kind == PhaseKind::Blobs;
-        (self.0).extend(is_meant.then(|| block.plans[0].transmit.to_vec()));
-    }
-}
-
-/// Posts hear when a change takes force.
+/// Posts hear when a change takes force. Of these lengths, some have just enough turns in one run.
 #[test]
 fn an_announcement_has_the_same_turns_beside_urgent_orders_and_both_arrive() {
-    let turns = |on: StationId, senders: Range<StationId>| {
-        let (mut sim, mut turns) = (start(&mut canyon(16, 2_000.0, 16)), Turns(Vec::new()));
-        (senders.clone()).for_each(|id| sim.order(id, urgent(90)).unwrap());
-        (on..16).for_each(|id| sim.crash(id));
-        let bytes = noise(0, 750);
-        sim[0].node.announce(&[(Serial::MAX, &bytes)]);
-        let run = sim.play_run(&mut turns);
-        for id in (1..on).chain([20]) {
-            assert_eq!(sim[id].node.take_announcements(), [&bytes[..]]);
-        }
-        assert!(heard(&sim, 0, run..run + 1).len() >= senders.len() / 2);
-        turns.0
+    let scenario = canyon(16, 2_000.0, 16);
+    let arrive = |on: StationId, senders: Range<StationId>| {
+        let arrives = |len| {
+            let mut sim = start(&mut scenario.clone());
+            (senders.clone()).for_each(|id| sim.order(id, urgent(90)).unwrap());
+            (on..16).for_each(|id| sim.crash(id));
+            sim[0].node.announce(&[(Serial::MAX, &noise(0, len))]);
+            let run = sim.play_run(&mut ());
+            assert!(heard(&sim, 0, run..run + 1).len() >= senders.len() / 2);
+            let mut has_it = |id| !sim[id].node.take_announcements().is_empty();
+            assert!(len > 750 || (1..on).all(&mut has_it));
+            has_it(20)
+        };
+        Vec::from_iter((750..4_000).step_by(125).map(arrives))
     };
-    let alone = turns(1, 0..0);
-    assert_eq!(alone, turns(16, 0..0));
-    assert_eq!(alone, turns(16, 1..16));
+    let alone = arrive(1, 0..0);
+    assert!(alone[0] && alone.contains(&false));
+    for (on, senders) in [(16, 0..0), (16, 1..16), (16, 0..16), (1, 0..1)] {
+        assert_eq!(alone, arrive(on, senders));
+    }
 }
 
 #[test]

@@ -81,11 +81,7 @@ impl Disk {
         let (committed, pending, in_force) = shared.update(|state| {
             let committed = state.changes.committed().map(|it| it.epoch.serial);
             let in_force = (!state.is_awaited).then(|| state.identity.fleet.epoch());
-            (
-                committed,
-                state.pending.clone(),
-                in_force,
-            )
+            (committed, state.pending.clone(), in_force)
         });
         in_force.inspect(|&epoch| note_in_force(&self.folder, epoch));
         committed.inspect(|&it| epochs::confirm(&self.folder, it, pending.as_deref()));

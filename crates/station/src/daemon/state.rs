@@ -8,8 +8,7 @@ use std::time::Duration;
 use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    ClockStep, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId,
-    StoreError, Time,
+    ClockStep, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId, StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 

@@ -315,13 +315,14 @@ impl RollCall {
             // With nobody left out there, its turns would only jam the next wave.
             let is_beyond = |&it: &Index| layout.apart_m(down, it) < layout.apart_m(own, it);
             let is_of_use = apart_m < IN_ITS_PLACE * reach_m || up.iter().any(is_beyond);
-            apart_m < reach_m
-                && is_of_use
-                && up.iter().all(|&it| claim(it) >= claim(own))
+            apart_m < reach_m && is_of_use && up.iter().all(|&it| claim(it) >= claim(own))
         };
         let all_of = |turns, it| turns | layout.turns(it);
         // One in its reach may have shared every turn with a station that is down, and would never be heard.
-        let near = up.iter().copied().filter(|it| layout.links(own).contains(it));
+        let near = up
+            .iter()
+            .copied()
+            .filter(|it| layout.links(own).contains(it));
         let inherited = down.into_iter().filter(inherits).fold(0, all_of);
         layout.turns(own) | inherited & !near.fold(0, all_of)
     }

@@ -171,7 +171,11 @@ impl RoverScheduler {
     /// longer than the turnaround after an echo.
     pub fn draw_ahead(&mut self, timetable: &Timetable, block: &Block, draws: &dyn CellDraws) {
         let ahead = self.invitations.iter().filter_map(|(&colour, it)| {
-            let lot = self.lot(block, it, block.stage == Stage::Contest && !timetable.is_hail(block));
+            let lot = self.lot(
+                block,
+                it,
+                block.stage == Stage::Contest && !timetable.is_hail(block),
+            );
             Some((lot, self.choices(timetable, block, draws, colour, lot)?))
         });
         self.ahead = ahead.collect();

@@ -409,8 +409,8 @@ fn entry() {
         row: vec![0x3C; len],
         ask,
     };
-    pin(entry(3, Some(ask)), "539a878727b25421000000800000");
-    pin(entry(12, None), "5c9a878787878787878787878707");
+    pin(entry(3, Some(ask)), "532a0f0f4f64a942000000000100");
+    pin(entry(12, None), "5c2a0f0f0f0f0f0f0f0f0f0f0f0f");
     // What does not fit of an ask is left out.
     let [cut, left_out] = [8, 11].map(|len| {
         let (bytes, _) = emitted(&entry(len, Some(ask)), &FORMAT, 14).unwrap();

@@ -44,6 +44,8 @@ pub struct Load {
     pub fetch_displaces_rows: bool,
     /// Whether the blobs and the gather have time for a camp in which many send urgent orders at once.
     pub has_time_for_urgent: bool,
+    /// Whether they have time for a longer announcement in one run, such as a first theft.
+    pub has_time_for_thefts: bool,
     /// The contests beyond those of a camp with a cell and a half. None is added once one cell has time for a camp.
     pub more_contests: u8,
     /// What the lengths of its rows and its proposal allow for.
@@ -80,6 +82,7 @@ impl Load {
             is_roomy: false,
             fetch_displaces_rows: false,
             has_time_for_urgent: false,
+            has_time_for_thefts: false,
             more_contests: 0,
             row_size,
             fewer_rounds: 0,

@@ -6,7 +6,7 @@ use super::pool::POOL_SLOTS;
 use super::shape::Shape;
 use super::waves::{BEST_PACE, CYCLE};
 use crate::fence::frames::{Gathered, Piece, RowList, row_room};
-use crate::{RowSize, quorum_of};
+use crate::quorum_of;
 use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 
@@ -253,9 +253,9 @@ impl Sizing {
         // The share of half the fleet that one cell may have.
         let share = (self.reservations as f64 / quorum_of(load.rovers) as f64).min(1.0);
         // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
-        let announced = match load.row_size {
-            RowSize::Full => THEFT_LEN,
-            RowSize::Short => ANNOUNCEMENT_LEN / 2,
+        let announced = match load.has_time_for_thefts {
+            true => THEFT_LEN,
+            false => ANNOUNCEMENT_LEN / 2,
         };
         let announcing = 1.2 * (outward * announced) as f64 / ANNOUNCEMENT_LEN as f64;
         let announcing = announcing.max(share * turns(outward) / 2.0);

@@ -60,7 +60,8 @@ impl Announcements {
 
     pub fn end_run(&mut self, blob_buffer: &BlobBuffer) {
         let is_new = |it: &(u64, Vec<u8>)| self.outgoing.iter().all(|own| own.bytes != it.1);
-        let (keys, arrived): (Vec<_>, _) = blob_buffer.whole(Kind::Announcement).filter(is_new).unzip();
+        let (keys, arrived): (Vec<_>, _) =
+            blob_buffer.whole(Kind::Announcement).filter(is_new).unzip();
         (self.arrived_rank, self.arrived) = (keys.first().map(|it| it >> HASH_BITS), arrived);
     }
 

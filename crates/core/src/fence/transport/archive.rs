@@ -110,6 +110,10 @@ impl Archive {
         self.decisions.get(&run)?.as_ref()
     }
 
+    pub fn has(&self, run: Run) -> bool {
+        self.decisions.contains_key(&run)
+    }
+
     pub fn seeks(&self, run: Run) -> bool {
         self.sought.contains_key(&run)
     }

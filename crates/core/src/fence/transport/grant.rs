@@ -57,7 +57,10 @@ fn new_urgent_orders_go_first_and_repeats_starve_nothing() {
     let (new, long, old) = (urgency(true, 1), urgency(true, 2), urgency(false, 1));
     assert_eq!(cycle(&[2, 9, 9, 0], None, 8), [1]);
     assert_eq!(cycle(&[old, 9, new], None, 8), [2, 2, 2, 0, 1, 0, 1, 0]);
-    assert_eq!(cycle(&[old, long, REPEATED - 1, new], None, 5), [1, 1, 3, 1, 1]);
+    assert_eq!(
+        cycle(&[old, long, REPEATED - 1, new], None, 5),
+        [1, 1, 3, 1, 1]
+    );
     assert_eq!(cycle(&[old, old, old, old, 2], None, 4), [0, 4, 1, 4]);
     assert_eq!(cycle(&[new, 0, long], Some(1), 6), [1, 0, 1, 2, 1, 2]);
     assert_eq!(cycle(&[2, new], Some(1), 8), [1, 1, 1, 1, 1, 1, 1, 0]);

@@ -268,7 +268,9 @@ impl Rover {
     fn announcing_turns(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
         let turns = |listener, salt| match self.turns(listener, salt)? {
             shared @ Turns::Shared { .. } => Some(shared),
-            _ => self.cells[&listener].granted_turns(EVEN_TURNS),
+            Turns::Contending | Turns::Granted | Turns::Some { .. } => {
+                self.cells[&listener].granted_turns(EVEN_TURNS)
+            }
         };
         match self.announces {
             true => (self.rover_scheduler).plan(&self.timetable, &self.block, draws, turns),

@@ -208,6 +208,10 @@ impl Carrier for Fenced {
         }
     }
 
+    fn has_decision(&self, run: Run) -> bool {
+        self.member.as_ref().is_some_and(|it| it.archive.has(run))
+    }
+
     fn hold_numbering(&mut self, numbering: &crate::Numbering) {
         (self.member.iter_mut()).for_each(|it| it.archive.hold_numbering(numbering));
     }

@@ -43,7 +43,10 @@ impl RowSize {
 
     /// The bytes that an entry gains where the period has time for them: for another start, or longer lags.
     pub(crate) fn more_open_len(self) -> usize {
-        self.salt_len()
+        match self {
+            RowSize::Full => 3,
+            RowSize::Short => 2,
+        }
     }
 
     /// What values of `len` bytes take once they are sealed. The very widest leave no room for a tail.

@@ -236,7 +236,10 @@ impl Relay {
                         .acceptors_holdings()
                         .is_some_and(|it| it.announcement == 0);
                     let holds = self.is_holder() || root_lacks && self.announcement.tag != 0;
-                    (self.entries).sign(context, entry << 1 | u64::from(holds && !self.announcement.lacks_keys));
+                    (self.entries).sign(
+                        context,
+                        entry << 1 | u64::from(holds && !self.announcement.lacks_keys),
+                    );
                 }
             }
             Gather if is_again && self.scheduler.retries => self.gathering.recall(route),
