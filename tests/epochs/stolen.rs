@@ -434,3 +434,69 @@ fn a_fence_that_cannot_commit_takes_no_change_that_posts_would_notice() {
     fleet.refuses(&format!("fleet season fleet {via}"), "did not commit");
     fleet.run(&format!("fleet stolen fleet 3 {via} --no-wait"));
 }
+
+#[test]
+fn no_command_hands_in_a_change_that_is_long_overdue() {
+    let mut fleet = in_the_field();
+    fleet.run("fleet season fleet --via fleet/station-5");
+    fleet.stations.remove(&5);
+    fleet.play(2..=28);
+    fleet.result(0, 28);
+    fleet.restart(0);
+    let run = fleet.see_through(29, &fleet.change("retire fleet 5"));
+    assert_eq!(fleet.result(0, run)["season_sum"], 255);
+}
+
+#[test]
+fn nor_a_forced_vote_that_the_fleet_has_done_without() {
+    let mut fleet = in_the_field();
+    let gone = (ROVERS + fleet.stations.len()) / 2..fleet.stations.len();
+    fleet.stations.retain(|id, _| !gone.contains(id));
+    fleet.play_through(2);
+    fleet.run(&format!("fleet force fleet --via fleet/station-{ROVERS}"));
+    fleet.stations.remove(&ROVERS);
+    gone.for_each(|id| fleet.start_station(id));
+    let run = fleet.play_until(3..9, |run| !fleet.result(0, run).is_null());
+    let run = fleet.see_through(run + 1, &fleet.change("stolen fleet 3"));
+    assert!(fleet.result(3, run).is_null());
+}
+
+#[test]
+fn a_theft_is_not_done_while_an_epoch_that_brings_the_hardware_can_take_force() {
+    let fleet = in_the_field();
+    fleet.make("stick/keys", "fleet", 4, "--replace 3");
+    fleet.refuses(
+        &format!("fleet stolen fleet 3 --joined 1 {VIA}"),
+        "goes by hand",
+    );
+    assert_eq!(fleet.status_code("fleet"), Some(1));
+    fleet.give(
+        fleet.stations.keys().copied().filter(|&id| id != 3),
+        "stick/keys",
+    );
+    fleet.play(2..=4);
+    assert_eq!(fleet.status_code("stick/keys"), Some(1));
+    assert_eq!(
+        fleet.change("season stick/keys")["changes"]["retired"],
+        json!([3])
+    );
+}
+
+#[test]
+fn a_theft_of_hardware_that_never_was_is_refused() {
+    let mut fleet = in_the_field();
+    let run = fleet.see_through(2, &fleet.change("season fleet"));
+    fleet.see_through(run + 1, &fleet.change("replace fleet 3"));
+    fleet.refuses(
+        &format!("fleet stolen fleet 3 --joined 1 {VIA}"),
+        "is from epoch 2",
+    );
+}
+
+#[test]
+fn a_theft_that_was_signed_with_no_list_is_still_owed() {
+    let fleet = in_the_field();
+    fleet.run("fleet stolen fleet 3 --via fleet/station-5 --no-wait");
+    fleet.erase("fleet/stolen");
+    assert_eq!(fleet.status_code("fleet"), Some(1));
+}

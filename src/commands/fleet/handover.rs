@@ -11,6 +11,7 @@ use quiet_mesh_station::{
     Folder, OperatorFolder, OperatorFolders, Roster, hand_announcement, hand_follower,
 };
 
+use super::field::Change;
 use super::request::Request;
 use super::via::Via;
 
@@ -82,13 +83,16 @@ fn here_and_now(station: &Folder) -> Option<String> {
 ///
 /// Returns it if the station holds a rival that goes first.
 pub(super) fn finish_last<'a>(
+    change: &Change,
     via: &mut Via,
     folders: &'a OperatorFolders,
 ) -> Result<Option<&'a Roster>> {
     let last = (folders.all().iter()).rfind(|it| Request::of(it.path()).is_some());
     let mut line = last.into_iter().flat_map(|it| folders.line_of(&it.roster));
-    let last = line.find(|it| it.roster.is_child_of(&via.parent.roster));
-    let Some(last) = last.filter(|it| !via.has_outlived(&it.roster) && !via.holds(&it.roster))
+    // A forced vote needs no commit, so only its own command may hand it over.
+    let last = (line.find(|it| it.roster.is_child_of(&via.parent.roster)))
+        .filter(|it| !it.roster.is_forced || matches!(change, Change::Force { .. }));
+    let Some(last) = last.filter(|it| !via.is_too_late_for(&it.roster) && !via.holds(&it.roster))
     else {
         return Ok(None);
     };

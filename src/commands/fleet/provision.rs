@@ -19,7 +19,7 @@ use super::kept::{self, Kept, keep, keep_spots, site_of};
 use super::rekey::IN_FORCE;
 use super::rounds;
 use super::service::{LostService, less_the_retired};
-use super::thefts::Thefts;
+use super::thefts::{Thefts, pass_lists_on};
 use super::via::Via;
 use super::warnings::{field_warnings, reach_warning};
 use crate::commands::meter::metered;
@@ -168,10 +168,11 @@ impl Provision {
                 (homes.filter(|it| it.exists()))
                     .try_for_each(|it| fs::write(it.join(IN_FORCE), &parent.announcement))?;
             }
-            new.sync()?;
             if let Some((_, folders)) = after.filter(|_| !self.over_the_air) {
+                pass_lists_on(folders, new.path())?;
                 rounds::note(&new.roster, folders)?;
             }
+            new.sync()?;
             new.finish()
         })?;
         lines.extend(self.next_steps(last.unwrap_or(&roster), &roster));

@@ -1,5 +1,6 @@
 //! `fleet status`: the fleet as one running station sees it.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -12,6 +13,7 @@ use serde_json::json;
 use super::changes::EpochDifference;
 use super::field::Target;
 use super::request::Request;
+use super::step::prospects;
 use super::thefts::Thefts;
 use super::via::{Footing, Via};
 use super::waiting::await_turn;
@@ -109,9 +111,11 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
     });
     let (pending, absent) = (pending.transpose()?, Absent::seen_by(&via));
     let (thefts, unheld) = (Thefts::read(&folders)?, not_taken(&via, &folders));
-    let stolen = thefts.still_in(roster);
+    let prospects = prospects(&via, &folders)?;
+    let stolen = BTreeSet::from_iter(prospects.iter().flat_map(|it| thefts.still_in(it)));
     let has_lost = |it: &&OperatorFolder| {
         it.roster.is_theft
+            && !roster.follows(&it.roster)
             && !via.holds(&it.roster)
             && !stolen.is_subset(&thefts.still_in(&it.roster))
     };

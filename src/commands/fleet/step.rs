@@ -18,7 +18,7 @@ use super::handover::{finish_last, hand_over, has_never_left, note_displaced};
 use super::outcome::{Outcome, Stage};
 use super::repeats::{earlier, is_done, name_by_ids};
 use super::request::Request;
-use super::rounds::check_no_round_waits;
+use super::rounds::{check_no_round_waits, open_rounds};
 use super::thefts::Thefts;
 use super::via::{Footing, Via};
 
@@ -61,18 +61,19 @@ impl<'a> Look<'a, '_> {
         let (folders, is_dry) = (self.folders, self.change.target().dry_run);
         let outranked = match is_dry {
             true => None,
-            false => finish_last(self.via, folders)?,
+            false => finish_last(self.change, self.via, folders)?,
         };
         let (via, pending) = (&*self.via, self.via.pending.clone());
         pending.iter().try_for_each(|it| via.check_stays_in(it))?;
+        let prospects = prospects(via, folders)?;
         if via.footing != Footing::Apart {
-            self.thefts.pin(&via.parent.roster, pending.as_ref())?;
+            self.thefts.pin(&prospects)?;
         }
         if !name_by_ids(self.change, via, folders)? {
             return Ok(wait_for(pending.expect("only that has the station")));
         }
         let earlier = earlier(self.change, via, folders)?;
-        if let Some(step) = self.find_made(earlier)? {
+        if let Some(step) = self.find_made(earlier, &prospects)? {
             return Ok(step);
         }
         check_no_round_waits(self.change, self.via, folders)?;
@@ -102,7 +103,11 @@ impl<'a> Look<'a, '_> {
     }
 
     /// The step, if an epoch has the change already. The `earlier` one was made for the same words.
-    fn find_made(&self, earlier: Option<&'a OperatorFolder>) -> Result<Option<Step>> {
+    fn find_made(
+        &self,
+        earlier: Option<&'a OperatorFolder>,
+        prospects: &[Roster],
+    ) -> Result<Option<Step>> {
         let (via, last) = (&*self.via, &self.via.parent.roster);
         let stolen = self.stolen_id()?;
         let keeps_thief =
@@ -110,6 +115,9 @@ impl<'a> Look<'a, '_> {
         if let Some(pending) = via.pending.as_ref().filter(|it| !keeps_thief(it)) {
             let own = self.folders.all().iter().rfind(|it| via.holds(&it.roster));
             let is_this = earlier.is_some_and(|it| via.holds(&it.roster));
+            if is_this && via.is_too_late_for(pending) && !pending.is_forced {
+                return Ok(Some(wait_for(pending.clone())));
+            }
             if is_this || pending.is_theft && keeps_thief(last) {
                 let Some(own) = own else {
                     return Ok(Some(tell(Outcome::nothing_to_do(pending, Stage::UnderWay))));
@@ -122,7 +130,7 @@ impl<'a> Look<'a, '_> {
         }
         let made = earlier.filter(|it| last.follows(&it.roster));
         let has_it = match stolen {
-            Some(_) => ![last].into_iter().chain(&via.pending).any(keeps_thief),
+            Some(_) => !prospects.iter().any(keeps_thief),
             None => is_done(self.change, made, via, self.folders)?,
         };
         Ok(has_it.then(|| match (via.footing, made) {
@@ -198,6 +206,16 @@ impl<'a> Look<'a, '_> {
     }
 }
 
+/// The epoch in force, and every known one that can still follow it, whether or not the station holds that.
+pub(super) fn prospects(via: &Via, folders: &OperatorFolders) -> Result<Vec<Roster>> {
+    let last = &via.parent.roster;
+    let made = (folders.all().iter().map(|it| &it.roster))
+        .filter(|it| it.epoch > last.epoch && it.follows(last) && !via.is_too_late_for(it));
+    let rounds = open_rounds(last, folders)?.into_iter().map(|it| it.0);
+    let known = [last].into_iter().chain(&via.pending).chain(made);
+    Ok(known.cloned().chain(rounds).collect())
+}
+
 fn tell(outcome: Outcome) -> Step {
     Step::Tell(Box::new(outcome))
 }
@@ -210,7 +228,8 @@ fn wait_for(other: Roster) -> Step {
 fn can_beat(rival: &Roster, theft: &Roster, via: &Via, folders: &OperatorFolders) -> bool {
     let made = (folders.all().iter()).rfind(|it| it.roster.serial() == rival.serial());
     let has_stayed_away = via.is_passed_over && via.holds(rival);
-    let is_gone = via.has_outlived(rival) || made.is_some_and(|it| has_never_left(it, via));
+    let has_lapsed = via.is_too_late_for(rival) && !via.holds(rival);
+    let is_gone = has_lapsed || made.is_some_and(|it| has_never_left(it, via));
     rival.first_run <= theft.first_run && !is_gone && !has_stayed_away
 }
 

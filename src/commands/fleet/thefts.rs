@@ -6,16 +6,21 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Role, StationId};
-use quiet_mesh_private::{create_private, create_private_folder};
-use quiet_mesh_station::{Folder, OperatorFolders, Roster};
+use quiet_mesh_private::{create_private, create_private_file, create_private_folder};
+use quiet_mesh_station::{Folder, OperatorFolder, OperatorFolders, Roster};
 
+use super::request::Request;
+use super::rounds::open_rounds;
 use super::via::Via;
 
 const LIST: &str = "stolen";
+
+/// In the folder of an epoch by hand: where the lists of the earlier key were.
+const EARLIER: &str = "earlier-thefts.json";
 
 /// One piece of stolen hardware. Its file is named `ID` or `ID-JOINED`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,8 +64,12 @@ pub(super) struct Thefts {
 
 impl Thefts {
     pub fn read(folders: &OperatorFolders) -> Result<Self> {
-        let mut entries = Vec::new();
-        for list in folders.all().iter().map(|it| it.path().join(LIST)) {
+        let signed = folders
+            .all()
+            .iter()
+            .filter_map(|it| shut_out_by(it, folders));
+        let mut entries = Vec::from_iter(signed.map(|it| (it, PathBuf::new())));
+        for list in lists(folders) {
             let files = match fs::read_dir(&list) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 files => files.and_then(Iterator::collect::<Result<Vec<_>, _>>),
@@ -98,14 +107,14 @@ impl Thefts {
         Ok(id)
     }
 
-    /// Says which hardware each bare id means, by the epoch `in_force` and any that is `pending`. The entries then
-    /// mean the same after any later change.
-    pub fn pin(&mut self, in_force: &Roster, pending: Option<&Roster>) -> Result<()> {
+    /// Says which hardware each bare id means, by the `prospects`: the epoch in force, and those that can follow it.
+    /// The entries then mean the same after any later change.
+    pub fn pin(&mut self, prospects: &[Roster]) -> Result<()> {
         let (bare, pinned): (Vec<_>, _) =
             (self.entries.drain(..)).partition(|it| it.0.joined.is_none());
         self.entries = pinned;
         for (it, file) in bare {
-            for roster in [in_force].into_iter().chain(pending) {
+            for roster in prospects {
                 if it.is_in(roster) {
                     let joined = Some(roster.joined_in(it.id));
                     self.note(Hardware { joined, ..it })?;
@@ -154,6 +163,54 @@ impl Thefts {
     }
 }
 
+/// The lists of these folders, and of those that an epoch by hand among them was made from.
+fn lists(folders: &OperatorFolders) -> BTreeSet<PathBuf> {
+    let with_earlier = |it: &OperatorFolder| {
+        let earlier = fs::read(it.path().join(EARLIER)).unwrap_or_default();
+        let earlier: Vec<PathBuf> = serde_json::from_slice(&earlier).unwrap_or_default();
+        let is_of_fleet = |list: &PathBuf| {
+            let roster = list.parent().and_then(|it| Roster::glance(it).ok());
+            roster.is_some_and(|roster| roster.fleet_id == it.roster.fleet_id)
+        };
+        let lists = earlier
+            .into_iter()
+            .filter(is_of_fleet)
+            .chain([it.path().join(LIST)]);
+        Vec::from_iter(lists.map(|it| fs::canonicalize(&it).unwrap_or(it)))
+    };
+    folders.all().iter().flat_map(with_earlier).collect()
+}
+
+/// Has the `new` folder of an epoch by hand read the lists of the `folders` that it is made from. A theft may be
+/// listed there while the visits go on.
+pub(super) fn pass_lists_on(folders: &OperatorFolders, new: &Path) -> Result<()> {
+    let home = fs::canonicalize(folders.named())?.join(LIST);
+    let all = lists(folders)
+        .into_iter()
+        .filter(|it| it.exists())
+        .chain([home]);
+    let named = BTreeSet::from_iter(all.filter(|it| it.to_str().is_some()));
+    create_private_file(&new.join(EARLIER), &serde_json::to_vec(&named)?)?;
+    Ok(())
+}
+
+/// The hardware that a `theft` was signed for. Up to 0.15.0 nothing else noted it.
+fn shut_out_by(theft: &OperatorFolder, folders: &OperatorFolders) -> Option<Hardware> {
+    let roster = Some(&theft.roster).filter(|it| it.is_theft)?;
+    let id = (Request::of(theft.path())?
+        .asked?
+        .strip_prefix("stolen ")?
+        .parse())
+    .ok()?;
+    let before = &folders
+        .line_of(roster)
+        .find(|it| it.roster.epoch < roster.epoch)?
+        .roster;
+    let has_lost_keys = roster.role(id) == Role::Retired || roster.joined_in(id) == roster.epoch;
+    let joined = Some(before.joined_in(id));
+    (before.is_active(id) && has_lost_keys).then_some(Hardware { id, joined })
+}
+
 /// The id that has this `name`, and the latest epoch that is known to be in force.
 fn identify<'a>(
     (name, joined): (&str, Option<u32>),
@@ -169,23 +226,28 @@ fn identify<'a>(
     let id = (latest.find(name))
         .or_else(|error| later.clone().find_map(|it| it.find(name).ok()).ok_or(error))?;
     let (station, present) = (latest.describe(id), latest.joined_in(id));
+    let maker = folders
+        .line_of(latest)
+        .find(|it| it.roster.epoch == present);
+    // The ledgers of 0.15.0 name no spares.
+    let is_spare = latest.has_spare(id) || maker.is_some_and(|it| it.roster.is_theft);
+    let rounds = open_rounds(latest, folders)?;
+    let mut known = made.chain(later).chain([latest]);
+    let is_named = |it: &Roster| it.is_active(id) && Some(it.joined_in(id)) == joined;
     match joined {
-        None if latest.has_spare(id) => {
-            let folder = (folders
-                .line_of(latest)
-                .find(|it| it.roster.epoch == present))
-            .map(|it| Folder::of(it.path(), id))
-            .filter(|it| it.path().exists())
-            .map_or(String::new(), |it| format!(" in {}", it.path().display()));
+        None if is_spare => {
+            let folder = (maker.map(|it| Folder::of(it.path(), id)))
+                .filter(|it| it.path().exists())
+                .map_or(String::new(), |it| format!(" in {}", it.path().display()));
             bail!(
                 "epoch {present} was made for a theft of {station}, and gave that id to a spare{folder}, so nothing has been changed. If the spare is stolen too, say --joined {present}"
             )
         }
         Some(joined) => ensure!(
-            joined <= present
-                || latest.role(id) == Role::Retired && joined <= latest.epoch
-                || made.chain(later).any(|it| it.joined_in(id) == joined),
-            "no epoch {joined} is known to have given {station} new hardware"
+            known.any(is_named)
+                || rounds.iter().any(|it| is_named(&it.0))
+                || latest.role(id) == Role::Retired && joined <= latest.epoch,
+            "no epoch {joined} is known to have given {station} new hardware. The present one is from epoch {present}"
         ),
         None => {}
     }

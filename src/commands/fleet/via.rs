@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{FenceReport, RunStatus, Status};
 use quiet_mesh_core::chain::Header;
+use quiet_mesh_core::change::RUNS_OF_GRACE;
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
 use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
 
@@ -136,6 +137,17 @@ impl<'a> Via<'a> {
     /// Whether a commit shows that this child of its epoch has lapsed, and can never take force.
     pub fn has_outlived(&self, child: &Roster) -> bool {
         has_outlived(&self.status, child)
+    }
+
+    /// Whether it is too late to hand in this later epoch. A forced vote is void once the fleet commits without it.
+    pub fn is_too_late_for(&self, later: &Roster) -> bool {
+        let started = self.status.clock.and_then(|it| it.run);
+        let last_run = match later.is_forced {
+            true if self.may_sign() => return true,
+            true => Some(later.first_run + self.runs(RUNS_OF_GRACE)),
+            false => later.as_successor().last_run,
+        };
+        last_run.is_some() && started >= last_run && later.has_operator_key_of(&self.parent.roster)
     }
 
     /// Whether its last run has committed, as a change needs.
@@ -300,7 +312,8 @@ fn footing(
 
 /// Whether the station has seen a run commit that came too late for the `change`, and that did not name it.
 pub(super) fn has_outlived(status: &Status, change: &Roster) -> bool {
-    let is_too_late = |it: &Header| change.last_run.is_some_and(|last| it.run >= last);
+    let last_run = change.as_successor().last_run;
+    let is_too_late = |it: &Header| last_run.is_some_and(|last| it.run >= last);
     (status.last_commit.filter(is_too_late)).is_some_and(|it| {
         it.epoch < change.epoch && it.command.is_none_or(|it| it.serial != change.serial())
     })

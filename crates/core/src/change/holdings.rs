@@ -4,6 +4,9 @@ use super::Ancestors;
 use crate::basics::serial::{issued_ms_of, number_of};
 use crate::{Charter, Run, Serial, Trailer, serial_of};
 
+/// A change can take force for so many runs after it was due, which is three hours at the usual period.
+pub const RUNS_OF_GRACE: Run = 18;
+
 /// What the rules need to know of a later epoch, once its signature is checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Successor {
@@ -86,10 +89,13 @@ pub enum Refusal {
 impl Successor {
     /// That of an announcement.
     pub fn of(charter: &Charter, trailer: &Trailer) -> Self {
+        // Up to 0.15.0 no last run was signed.
+        let grace = RUNS_OF_GRACE * Run::from(trailer.rest.max(1));
+        let may_lapse = !trailer.is_theft && !trailer.is_forced;
         Successor {
             serial: serial_of(charter.epoch, charter.issued_ms),
             first_run: charter.first_run,
-            last_run: trailer.last_run,
+            last_run: (trailer.last_run).or(may_lapse.then_some(charter.first_run + grace)),
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
             is_forced: trailer.is_forced,

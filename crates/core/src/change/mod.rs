@@ -15,4 +15,4 @@ mod holdings;
 
 pub use crate::rekey::ancestors::Ancestors;
 pub use changeover::{Changeover, Heard};
-pub use holdings::{Holdings, Pending, Refusal, Source, Standing, Successor};
+pub use holdings::{Holdings, Pending, RUNS_OF_GRACE, Refusal, Source, Standing, Successor};

@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Header};
+use quiet_mesh_core::change::RUNS_OF_GRACE;
 use quiet_mesh_core::{Class, MAX_EPOCH, Numbering, Run, Stated, Timing};
 
 use super::given::Given;
@@ -16,9 +17,6 @@ const LONGEST_REST: u64 = 32;
 
 /// Rivals share a name once in so many times. It is less than a change takes, so the clock catches up.
 const SPREAD_MS: u64 = 1 << 20;
-
-/// A change can take force for so many runs after it was due, which is three hours at the usual period.
-const RUNS_OF_GRACE: Run = 18;
 
 /// A station that missed a change of the rest knows only that it began within these, so they are fewer.
 const RUNS_OF_GRACE_FOR_A_REST: Run = 8;

@@ -376,7 +376,8 @@ impl Roster {
         self.ancestors.and(self.serial())
     }
 
-    pub(crate) fn as_successor(&self) -> Successor {
+    /// What the rules of a change go by.
+    pub fn as_successor(&self) -> Successor {
         Successor::of(&self.charter(), &self.trailer())
     }
 
