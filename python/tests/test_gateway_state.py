@@ -200,6 +200,64 @@ def test_a_bare_key_counts_once_whenever_the_state_and_the_log_go(
     assert camp.play(2)["sum"] == (15 if log_goes == "later" else 5)
 
 
+def test_a_bare_key_counts_again_in_the_next_season(camp: Camp, crew: Subscriber) -> None:
+    send(crew, "a", "waiting", add=5)
+    assert last_word(camp, crew, "a") == "counted"
+    camp.kill("gateway")
+    shutil.rmtree(ROVER / "gateway")
+    camp.recover_from_a_lost_log()
+    camp.gateway()
+    send(crew, "b", "queued", add=3)
+    assert last_word(camp, crew, "b") == "undated"
+    camp.new_season(camp.last_run + 3)
+    camp.catch_up(4)
+    send(crew, "c", "waiting", add=7)
+    assert camp.play()["sum"] == 7
+
+
+def test_a_silent_station_gives_no_date(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    crew.wait(f"{OWN}/runs/1")
+    until(lambda: "false" in crew.texts(f"{OWN}/online")[-1:])
+    client = Gateway(camp.subscribe().client, station=0, timeout=2)
+    send(crew, "other", "queued", add=1)
+    crew.wait(DATE, taken=1, stale=True)
+    with pytest.raises(TimeoutError, match="no date has come"):
+        client.add(5, key="k")
+
+
+def test_a_repeat_with_this_gateway_s_date_mends_a_bare_input_at_an_old_image(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.kill("gateway", "0")
+    back_up(camp)
+    camp.stations(0)
+    camp.run(f"submit {ROVER} --add 100")
+    camp.catch_up(4)
+    camp.kill("0")
+    put_back()
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    date = until(lambda: [it for it in crew.messages if DATE in it.topic and not it.retain])[-1]
+    send(crew, "a", "queued", add=5)
+    send(crew, "a", "waiting", add=5, **json.loads(date.payload)["resend"])
+    assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 105
+
+
+def test_a_paused_gateway_s_date_loses_no_reading(camp: Camp, crew: Subscriber) -> None:
+    until(lambda: last_date(crew).startswith("2"))
+    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+    camp.processes["gateway"].send_signal(signal.SIGSTOP)
+    camp.run(f"submit {ROVER} --field priority --set 10")
+    camp.play(2)
+    crew.send("input", json.dumps({"field": "priority", "set": 80, "key": "r"} | resend))
+    camp.processes["gateway"].send_signal(signal.SIGCONT)
+    assert last_word(camp, crew, "r") == "counted"
+
+
 def test_a_key_of_submit_counts_once_if_it_comes_bare_after_a_lost_log(
     camp: Camp, crew: Subscriber
 ) -> None:
@@ -474,7 +532,7 @@ def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp.new_season(4)
     camp.play(4)
     camp.run(f"submit {ROVER} --add 100")
-    until(lambda: '"heard":"6' in crew.texts(DATE)[-1])
+    until(lambda: last_date(crew).startswith("6"))
     camp.kill("gateway")
     crew.send("input", json.dumps({"add": -30, "key": "fix", "date": last_date(crew)}))
     camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")

@@ -11,6 +11,7 @@ mod fleet;
 mod forced;
 mod handed;
 mod hiding;
+mod inputs;
 mod interrupted;
 mod lost_files;
 mod mishaps;

@@ -213,6 +213,18 @@ mod tests {
     }
 
     #[test]
+    fn a_repeat_opens_a_request_again_that_was_only_shut_out() {
+        let parse = || Request::parse(Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap();
+        let is_opened = ["shut-out", "overflow"].map(|error| {
+            let mut first = parse();
+            (first.news, first.is_over) = (refusal(error, ""), true);
+            let mended = first.mended_by(&parse(), (Stamp::default(), ""), None);
+            mended.is_some_and(|it| !it.is_over)
+        });
+        assert_eq!(is_opened, [true, false]);
+    }
+
+    #[test]
     fn a_key_opens_one_request_through_restarts_and_a_bad_message_none() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Arc::new(Store::open(folder.path()).unwrap());

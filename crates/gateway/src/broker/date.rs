@@ -54,8 +54,6 @@ struct Date {
     number: u64,
     /// How many requests its state has taken.
     taken: u64,
-    /// No message that its gateway had yet to take was published before this.
-    heard: Receipt,
     /// The epoch of its station's last commit.
     tenure: Option<u32>,
 }
@@ -69,8 +67,8 @@ pub(super) struct Dating {
     is_in_backlog: bool,
     /// Whether a sender has asked for one, or the broker holds another.
     pub is_due: bool,
-    /// The `resend`, `taken` and `heard` of the last.
-    last: Option<(Resend, u64, Stamp)>,
+    /// The `resend` and `taken` of the last, and whether it was stale.
+    last: Option<(Resend, u64, bool)>,
     published_at: Instant,
     /// By number, those that have yet to come back.
     away: VecDeque<(u64, Receipt)>,
@@ -153,27 +151,6 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// A state that is new or old dates its backlog by the last gateway's date. An old one only dates it earlier.
-    pub(super) fn recall_heard(&mut self, messages: &[Message]) {
-        let (topic, reading) = (self.topic(TOPIC), *self.gateway.reading());
-        let dates = (messages
-            .iter()
-            .filter(|it| it.topic == topic && it.is_retained))
-        .filter_map(|it| serde_json::from_slice::<Date>(&it.payload).ok());
-        for Date { heard, .. } in dates.filter(|it| it.fleet == self.fleet_id) {
-            let (own, told) = (self.dating.heard.since().run, heard.since().run);
-            if own < told && reading.is_none_or(|it| told <= it.next_run) {
-                // Its epoch may be other hardware's, which a station would wait for.
-                let is_past = heard.since().epoch <= self.now().epoch;
-                self.dating.heard = if is_past {
-                    heard
-                } else {
-                    Receipt::unanswered(told)
-                };
-            }
-        }
-    }
-
     /// Takes a message on the date's topic, in its turn among the requests.
     pub(super) fn hear_date(&mut self, message: &Message) -> Result<()> {
         let date = serde_json::from_slice::<Date>(&message.payload).ok();
@@ -244,7 +221,7 @@ impl<'a> Session<'a> {
             gateway: self.link.broker.process.clone(),
         };
         let dating = &mut self.dating;
-        let news = Some((resend.clone(), requests.taken(), dating.heard.since()));
+        let news = Some((resend.clone(), requests.taken(), stale));
         let is_late = !dating.away.is_empty() && dating.published_at.elapsed() > PAUSE;
         let is_asked = !stale && std::mem::take(&mut dating.is_due);
         if !(is_asked || is_late || dating.last != news) {
@@ -271,7 +248,6 @@ impl<'a> Session<'a> {
             dates,
             number,
             taken: requests.taken(),
-            heard: self.dating.heard.clone(),
             tenure,
         };
         (self.link).send_if_room((self.topic(TOPIC), json!(date).to_string().into()))

@@ -36,7 +36,6 @@ impl Session<'_> {
             self.gateway.ask_the_time()?;
             self.dating.idle_tries = 0;
         }
-        self.recall_heard(&messages);
         self.hear_records(&messages)?;
         let newest = self.results.newest.as_ref();
         let reading = (*self.gateway.reading()).or(newest.and_then(Reading::at_start_of));

@@ -185,3 +185,26 @@ fn a_client_reaches_the_spare_socket_of_its_own_folder_alone() {
         .block_on(std::future::poll_fn(|it| listener.poll_accept(it)))
         .unwrap();
 }
+
+#[test]
+fn a_socket_has_its_name_only_once_its_group_can_use_it() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build()
+        .unwrap();
+    let (_entered, folder) = (runtime.enter(), tempfile::tempdir().unwrap());
+    let (path, is_over) = (folder.path().join("api.sock"), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                let mode = path.metadata().map(|it| it.permissions().mode() & 0o777);
+                assert_eq!(mode.unwrap_or(0o660), 0o660);
+            }
+        });
+        let listened = (0..2000).try_for_each(|_| listen(&path, true).map(drop));
+        is_over.store(true, SeqCst);
+        listened.unwrap();
+    });
+}

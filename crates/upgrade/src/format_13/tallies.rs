@@ -38,14 +38,24 @@ pub(super) fn convert(records: &mut Records, _: &Fleet, _: StationId) -> Result<
         };
         log.note_change(field, before, input.change, input.number);
     }
-    log.forgotten = forgotten(&log).map(Box::new);
+    log.forgotten = forgotten(&log, tallies).map(Box::new);
     records.put(13, Record::Log.key(), &(lineage, log));
     Ok(())
 }
 
-/// The last gap may have any key. The station stops guarding against those at its first write, if that is a day ago.
-fn forgotten(log: &Log) -> Option<Forgotten> {
-    let gap = log.gaps.last().filter(|it| it.row.run >= log.season_from)?;
+/// A gap may have any key of a tally that the log's own inputs do not add up to, as `known`. The station stops
+/// guarding against those at its first write, if the gap is a day old.
+fn forgotten(log: &Log, known: [u32; MAX_FIELDS]) -> Option<Forgotten> {
+    let mut amounts = [0; MAX_FIELDS];
+    for (at, field) in log.fields.iter().enumerate() {
+        if field.kind == FieldKind::Tally && known[at] != log.totals[at] {
+            amounts[at] = u32::MAX;
+        }
+    }
+    let gap = log
+        .gaps
+        .last()
+        .filter(|it| it.row.run >= log.season_from && amounts != [0; MAX_FIELDS])?;
     let after = gap.after.map(|it| it + 1);
     Some(Forgotten {
         noticed: gap.row.run?,
@@ -53,6 +63,6 @@ fn forgotten(log: &Log) -> Option<Forgotten> {
             after,
             until: log.watermark?,
         },
-        amounts: std::array::from_fn(|it| if it < log.fields.len() { u32::MAX } else { 0 }),
+        amounts,
     })
 }

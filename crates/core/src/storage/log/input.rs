@@ -1,10 +1,11 @@
 use alloc::borrow::ToOwned;
 use alloc::boxed::Box;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Receipt, Run};
+use crate::{Change, Field, FieldKind, Receipt, Run};
 
 /// One request to change a station's input.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +69,47 @@ impl Input {
     pub fn key_hash(&self) -> Option<u64> {
         self.key.as_deref().map(super::key::hash_key)
     }
+
+    /// The place of its field, and its change as rows hold it.
+    pub(crate) fn resolve(&self, fields: &[Field]) -> Result<(usize, Change), Refusal> {
+        let filled = || (fields.iter().enumerate()).filter(|it| it.1.kind != FieldKind::Memo);
+        let Some((place, field)) = filled().find(|(_, field)| field.name == self.field) else {
+            let known: Vec<String> = filled().map(|(_, it)| format!("`{}`", it.name)).collect();
+            return Err(Refusal::UnknownField {
+                field: self.field.clone(),
+                known: known.join(", "),
+            });
+        };
+        match self.change {
+            change if field.kind != change.kind() => Err(Refusal::WrongChange {
+                field: field.name.clone(),
+                takes: if field.kind == FieldKind::Tally {
+                    "add"
+                } else {
+                    "set"
+                },
+            }),
+            Change::Set(value) => match field.to_stored(value) {
+                Some(stored) => Ok((place, Change::Set(stored))),
+                None => Err(overflow(field)),
+            },
+            change => Ok((place, change)),
+        }
+    }
+
+    /// Whether its receipt, if it has one, can be that of its key and of this `change` to its field.
+    pub(crate) fn suits_receipt(&self, change: Change) -> bool {
+        self.receipt.as_ref().is_none_or(|it| {
+            it.suits_body(&self.field, change) && self.key.iter().all(|key| it.suits_key(key))
+        })
+    }
+}
+
+pub(super) fn overflow(field: &Field) -> Refusal {
+    Refusal::Overflow {
+        field: field.name.clone(),
+        max: field.max(),
+    }
 }
 
 /// The input is synced to the station's disk.
@@ -106,8 +148,8 @@ pub enum Refusal {
     /// The disk is behind, or the input must wait for a recovery: a correction does. One that would
     /// overflow waits for a new season's first commit.
     #[error(
-        "the station must first catch up with its disk, recover from a restart, or commit a run of \
-         the new season"
+        "the station must first catch up with its disk, recover from a restart, or see how a change of \
+         its fleet ends"
     )]
     Busy,
     /// The write failed. It may yet have reached the disk, so offer the input again with its key.

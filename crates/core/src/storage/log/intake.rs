@@ -1,9 +1,8 @@
 //! Takes each input once, wherever and whenever it is sent again.
 
-use alloc::string::String;
 use alloc::vec::Vec;
-use core::hash::{Hash, Hasher};
 
+use super::input::overflow;
 use super::keeper::Keeper;
 use super::key::Key;
 use super::receipt::digest_of_number;
@@ -12,113 +11,13 @@ use super::{Log, Stamp};
 use crate::snapshot::count;
 use crate::storage::store::Edit;
 use crate::{
-    Ack, Change, Field, FieldKind, Input, InputNumber, Receipt, Record, Refusal, Run, StoreError,
+    Ack, Change, FieldKind, Input, InputNumber, Receipt, Record, Refusal, Run, Screened, StoreError,
 };
 
 const DAY_NS: u64 = 86_400 * 1_000_000_000;
 
 /// Each with its request's ticket.
 pub(crate) type Answers = Vec<(u64, Result<Ack, Refusal>)>;
-
-/// An input whose key has been looked up in the store. [`Inquiry`](crate::Inquiry) makes it.
-#[derive(Clone, Debug)]
-pub struct Screened {
-    pub(crate) input: Input,
-    /// The answer, if it is a repeat. That needs no clock and no write.
-    pub(crate) repeat: Option<Result<Ack, Refusal>>,
-    /// The place of the dropped input that it sends again, whatever key that has.
-    pub(crate) dropped: Option<u64>,
-    /// The first run that the station is shut out of.
-    pub(crate) shut_out_from: Option<Run>,
-    /// The first run of a committed epoch that begins a season.
-    pub(crate) new_season_from: Option<Run>,
-    /// Whether only a clock that is not proven says that its field is there yet.
-    pub(crate) is_field_unproven: bool,
-}
-
-impl Hash for Screened {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.input.field, self.input.change).hash(state);
-    }
-}
-
-impl Screened {
-    /// Whether its answer needs no clock.
-    pub fn is_repeat(&self) -> bool {
-        self.repeat.is_some()
-    }
-
-    pub(crate) fn new(input: Input) -> Self {
-        Screened {
-            input,
-            repeat: None,
-            dropped: None,
-            shut_out_from: None,
-            new_season_from: None,
-            is_field_unproven: false,
-        }
-    }
-
-    /// Has it refused unless it is a repeat, or a run before `run` can count it.
-    pub fn shut_out_from(self, run: Option<Run>) -> Self {
-        Screened {
-            shut_out_from: run,
-            ..self
-        }
-    }
-
-    /// Has it wait unless it is a repeat, if its field `is_unproven`.
-    pub fn await_proof(self, is_unproven: impl FnOnce(&str) -> bool) -> Self {
-        Screened {
-            is_field_unproven: is_unproven(&self.input.field),
-            ..self
-        }
-    }
-
-    /// Has a correction refused, and a greater total wait, unless a run before `run` can count it.
-    pub fn new_season_from(self, run: Option<Run>) -> Self {
-        Screened {
-            new_season_from: run,
-            ..self
-        }
-    }
-}
-
-impl Input {
-    /// The place of its field, and its change as rows hold it.
-    pub(crate) fn resolve(&self, fields: &[Field]) -> Result<(usize, Change), Refusal> {
-        let filled = || (fields.iter().enumerate()).filter(|it| it.1.kind != FieldKind::Memo);
-        let Some((place, field)) = filled().find(|(_, field)| field.name == self.field) else {
-            let known: Vec<String> = filled().map(|(_, it)| format!("`{}`", it.name)).collect();
-            return Err(Refusal::UnknownField {
-                field: self.field.clone(),
-                known: known.join(", "),
-            });
-        };
-        match self.change {
-            change if field.kind != change.kind() => Err(Refusal::WrongChange {
-                field: field.name.clone(),
-                takes: if field.kind == FieldKind::Tally {
-                    "add"
-                } else {
-                    "set"
-                },
-            }),
-            Change::Set(value) => match field.to_stored(value) {
-                Some(stored) => Ok((place, Change::Set(stored))),
-                None => Err(overflow(field)),
-            },
-            change => Ok((place, change)),
-        }
-    }
-
-    /// Whether its receipt, if it has one, can be that of its key and of this `change` to its field.
-    pub(crate) fn suits_receipt(&self, change: Change) -> bool {
-        self.receipt.as_ref().is_none_or(|it| {
-            it.suits_body(&self.field, change) && self.key.iter().all(|key| it.suits_key(key))
-        })
-    }
-}
 
 impl Keeper {
     /// The answer to `input`, if the log has the `known` one under its key and that is not replaced.
@@ -439,217 +338,11 @@ impl Keeper {
         }
         Ok(Ack::new(self.receipt(&logged, receipt), false))
     }
-
-    /// Refuses a `total` that no run of its `season` can count, if `run` is the next, or that would hide an
-    /// addition or undo a correction.
-    fn check_total(
-        &self,
-        screened: &Screened,
-        (field, ahead): (usize, Option<&Log>),
-        (season, total): (u32, u32),
-        run: Run,
-    ) -> Result<(), Refusal> {
-        let (log, open_season) = (&self.log, self.fleet.season().max(self.log.season));
-        let has_come = |from: Option<Run>| from.is_some_and(|it| it <= run);
-        let revision = screened.input.revision;
-        let is_held = log.season == season && total <= log.totals[field];
-        if has_come(screened.shut_out_from) {
-            Err(Refusal::ShutOut)
-        } else if screened.is_field_unproven {
-            Err(Refusal::UnprovenField)
-        } else if total > log.fields[field].stored_max() {
-            Err(overflow(&log.fields[field]))
-        } else if season < log.season {
-            Err(log.refuse_total(season, field))
-        // Only a new season's first commit tells what the old one has counted.
-        } else if season != open_season || has_come(screened.new_season_from) && !is_held {
-            Err(Refusal::AwaitsSeason(open_season))
-        // It also tells which additions have gone on.
-        } else if season > log.season {
-            let is_empty = revision == 0 && ahead.is_some_and(|it| it.revisions.0[field] == 0);
-            is_empty
-                .then_some(())
-                .ok_or(Refusal::AwaitsSeason(open_season))
-        } else if revision == log.revisions.0[field] {
-            Ok(())
-        } else if self.standing.term().is_none() {
-            Err(Refusal::Busy)
-        } else {
-            Err(log.refuse_revision(field))
-        }
-    }
-
-    /// Appends a total, unless it is only a repeat.
-    fn take_total(
-        &mut self,
-        (field, ahead): (usize, Option<&Log>),
-        revision: u32,
-        (season, total): (u32, u32),
-        run: Run,
-        edit: &mut Edit,
-    ) -> Ack {
-        let (epoch, log) = (self.fleet.epoch(), &mut self.log);
-        let (change, before) = (Change::Total { season, total }, log.totals[field]);
-        let held = ahead.map_or(before, |it| it.totals[field]);
-        // A lower one is a late repeat, unless it allows for a correction that went with another log.
-        if total == held || total < held && log.gaps.is_empty() {
-            return Ack::new(Receipt::unanswered(run), true);
-        }
-        let tally = change.apply(before.into(), log.season) as u32;
-        log.set_total(run.max(count(log.row.run)), field, tally);
-        log.last_pending_season = log.last_pending_season.max(season);
-        let number = InputNumber {
-            session: log.session.id,
-            serial: log.session.taken,
-        };
-        let given = Given {
-            run,
-            number: Some(number),
-        };
-        log.readings[field] = Some(given);
-        if season == log.season {
-            log.note_change(field, before, change, number);
-        }
-        let logged = Logged {
-            number,
-            key: Key::None,
-            field: log.fields[field].name.clone(),
-            change,
-            since: Stamp { epoch, run },
-            given,
-            told: log.last_due,
-            due: log.last_due,
-            state: State::Held,
-            earliest: None,
-            season: Some(log.season),
-            revision,
-            key_since: None,
-        };
-        log.append(&logged, edit);
-        Ack::new(self.receipt(&logged, Receipt::default()), false)
-    }
-
-    /// Whether other hardware may have written the row after run `lost`. A client that does not date a loss
-    /// vouches that no other client has its key, but that hardware's operator may have sent it again.
-    fn has_changed_hands(&self, lost: Run, dropped: Option<&Logged>) -> bool {
-        let mut gaps = self.log.gaps.iter().filter(|it| it.row.run > Some(lost));
-        gaps.any(|gap| {
-            gap.is_handover
-                || gap.row.epoch < self.fleet.joined(self.id)
-                || dropped.is_some_and(|it| it.since.epoch < gap.row.epoch)
-        })
-    }
-
-    /// Refuses an `input` that was first sent at `since`, if a row may have it, or later hardware may. A
-    /// claimant takes nothing that its recovery might drop.
-    fn check_earlier_sendings(
-        &self,
-        input: &Input,
-        (since, sure_since): (Stamp, Stamp),
-        now: Stamp,
-    ) -> Result<(), Refusal> {
-        let last_epoch = input.resumed().and_then(|it| it.epoch).max(input.epoch);
-        let is_past = sure_since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
-        if self.log.is_within_watermark(since) || last_epoch > Some(now.epoch) {
-            Err(Refusal::Unsettled)
-        } else if is_past && self.standing.term().is_none() {
-            // Only a receipt with a number can gather marks meanwhile.
-            Err(match input.resumed().and_then(|it| it.number) {
-                Some(_) => Refusal::Unsettled,
-                None => Refusal::Busy,
-            })
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Whether a reading or a correction that was first sent at `since` may be out of its place.
-    fn may_be_overtaken(&self, since: Option<Stamp>, field: usize, change: Change) -> bool {
-        let overtaken_in = match change {
-            Change::Add(_) | Change::Total { .. } => None,
-            Change::Subtract(_) => {
-                (self.log.readings[field].map(|it| it.run)).max(self.log.season_from)
-            }
-            Change::Set(_) | Change::Clear => self.log.readings[field].map(|it| it.run),
-        };
-        since.is_some_and(|it| Some(it.run) <= overtaken_in)
-    }
-
-    /// Whether a correction was first sent before its rover had committed a run of this season.
-    fn is_of_closed_season(&self, input: &Input, given: Option<Given>, run: Run) -> bool {
-        let log = &self.log;
-        // An old image is sure only of an old run, though a later log has been counted in this season.
-        let was_image = log
-            .gaps
-            .last()
-            .is_some_and(|it| it.row.run >= log.season_from);
-        let date = (input.date.as_ref()).filter(|_| input.first_date && was_image);
-        let leap = (date.and_then(|it| it.leap())).filter(|&it| log.early_until < it && it <= run);
-        let first_sent = given.map(|it| it.run).or(leap).or(input.dated(run));
-        first_sent.is_some_and(|it| Some(it) <= log.season_from)
-            || input.dated_in().is_some_and(|it| it < log.season)
-    }
-
-    /// Refuses an input that no run should count.
-    fn check_use(
-        &self,
-        screened: &Screened,
-        (field, given): (usize, Option<Given>),
-        ahead: Option<&Log>,
-        run: Run,
-    ) -> Result<(), Refusal> {
-        let (log, has_come) = (&self.log, |from: Option<Run>| {
-            from.is_some_and(|it| it <= run)
-        });
-        let is_recovering = self.standing.term().is_none();
-        let (input, is_season_over) = (&screened.input, log.season < self.fleet.season());
-        let first_sent = given.map(|it| it.run).or(input.dated(run));
-        // An old image is sure only of a run before its gap.
-        let leap = input.leap().filter(|&it| log.early_until < it && it <= run);
-        let is_in_order = |last: Given| match given {
-            Some(given) => given.follows(last) || input.has_seen(last),
-            None if last.number.is_none() && leap > Some(last.run) => true,
-            None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
-        };
-        let is_last = log.readings[field].is_none_or(is_in_order);
-        let is_from_before = input.dated_in().is_some_and(|it| it < self.fleet.season());
-        // Only what goes on into the new season can be corrected now, and not from before that was known.
-        let corrects_new_season = |amount| {
-            let has_waited = input.dated_in().is_none() && first_sent.is_some_and(|it| it < run);
-            !is_from_before && !has_waited && ahead.is_some_and(|it| amount <= it.totals[field])
-        };
-        match input.change {
-            _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
-            _ if screened.is_field_unproven => Err(Refusal::UnprovenField),
-            Change::Subtract(_) if has_come(screened.new_season_from) => Err(Refusal::SeasonClosed),
-            // A log that may be old cannot tell whether it fits. But nothing else ends an overflow.
-            Change::Subtract(_) if self.is_overflowing && !is_from_before => Ok(()),
-            Change::Subtract(amount) if !corrects_new_season(amount) && is_recovering => {
-                Err(Refusal::Busy)
-            }
-            Change::Subtract(amount) if !corrects_new_season(amount) && is_season_over => {
-                Err(Refusal::SeasonClosed)
-            }
-            Change::Subtract(_)
-                if !is_season_over && self.is_of_closed_season(input, given, run) =>
-            {
-                Err(Refusal::SeasonClosed)
-            }
-            Change::Subtract(_) if !is_last => Err(Refusal::Overtaken),
-            Change::Set(_) | Change::Clear
-                if is_recovering && (given.is_some() || first_sent.is_some_and(|it| it < run)) =>
-            {
-                Err(Refusal::Busy)
-            }
-            Change::Set(_) | Change::Clear if !is_last => Err(Refusal::Superseded),
-            _ => Ok(()),
-        }
-    }
 }
 
 impl Log {
     /// Gives the session's next `input` its place.
-    fn append(&mut self, input: &Logged, edit: &mut Edit) {
+    pub(super) fn append(&mut self, input: &Logged, edit: &mut Edit) {
         edit.set(Record::Input(self.len), input);
         if let Some(hash) = input.key.hash() {
             edit.set(Record::Key(hash), &self.len);
@@ -669,13 +362,6 @@ impl Log {
         };
         self.list(self.len, run);
         self.append(&input, edit);
-    }
-}
-
-fn overflow(field: &Field) -> Refusal {
-    Refusal::Overflow {
-        field: field.name.clone(),
-        max: field.max(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A rover's one log of its inputs and its entries.
 //!
-//! The [`intake`] appends each [`input`] once. The [`keeper`] logs each entry before it is sent, and
+//! The [`intake`] appends each [`input`] once, if it passes the [`checks`]. The [`keeper`] logs each entry before it is sent, and
 //! after each commit the log [`follow`]s the row. A [`fate`] is looked up in the log's [`records`], and
 //! failing that in the marks on the client's [`receipt`]. It is never guessed. A running [`total`] needs neither,
 //! but must agree with its tally's [`makeup`].
@@ -15,6 +15,7 @@
 //!    beside any other row, the date of a clock that was not proven is as good as a sure one.
 
 pub(crate) mod change;
+mod checks;
 pub(crate) mod dropped;
 pub(crate) mod fate;
 pub(crate) mod follow;
@@ -30,6 +31,7 @@ pub(crate) mod receipt;
 pub(crate) mod records;
 mod refused;
 pub(crate) mod resend;
+pub(crate) mod screened;
 pub(crate) mod standing;
 pub(crate) mod taken;
 pub(crate) mod total;

@@ -7,13 +7,16 @@ use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::Log;
 use super::change::Change;
-use super::input::Refusal;
-use super::records::{Logged, State};
+use super::input::{Refusal, overflow};
+use super::keeper::Keeper;
+use super::key::Key;
+use super::records::{Given, Logged, State};
+use super::{Log, Stamp};
 use crate::algorithms::{Values, by_field};
+use crate::snapshot::count;
 use crate::storage::store::Edit;
-use crate::{Record, Run, StoreError};
+use crate::{Ack, InputNumber, Receipt, Record, Run, Screened, StoreError};
 
 /// What the runs of a season that is over have counted of one rover.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -59,6 +62,97 @@ impl TotalReport {
             counted: 0,
             run: None,
         }
+    }
+}
+
+impl Keeper {
+    /// Refuses a `total` that no run of its `season` can count, if `run` is the next, or that would hide an
+    /// addition or undo a correction.
+    pub(super) fn check_total(
+        &self,
+        screened: &Screened,
+        (field, ahead): (usize, Option<&Log>),
+        (season, total): (u32, u32),
+        run: Run,
+    ) -> Result<(), Refusal> {
+        let (log, open_season) = (&self.log, self.fleet.season().max(self.log.season));
+        let has_come = |from: Option<Run>| from.is_some_and(|it| it <= run);
+        let revision = screened.input.revision;
+        let is_held = log.season == season && total <= log.totals[field];
+        if has_come(screened.shut_out_from) {
+            Err(screened.too_late(Refusal::ShutOut))
+        } else if screened.is_field_unproven {
+            Err(Refusal::UnprovenField)
+        } else if total > log.fields[field].stored_max() {
+            Err(overflow(&log.fields[field]))
+        } else if season < log.season {
+            Err(log.refuse_total(season, field))
+        // Only a new season's first commit tells what the old one has counted.
+        } else if season != open_season || has_come(screened.new_season_from) && !is_held {
+            Err(Refusal::AwaitsSeason(open_season))
+        // It also tells which additions have gone on.
+        } else if season > log.season {
+            let is_empty = revision == 0 && ahead.is_some_and(|it| it.revisions.0[field] == 0);
+            is_empty
+                .then_some(())
+                .ok_or(Refusal::AwaitsSeason(open_season))
+        } else if revision == log.revisions.0[field] {
+            Ok(())
+        } else if self.standing.term().is_none() {
+            Err(Refusal::Busy)
+        } else {
+            Err(log.refuse_revision(field))
+        }
+    }
+
+    /// Appends a total, unless it is only a repeat.
+    pub(super) fn take_total(
+        &mut self,
+        (field, ahead): (usize, Option<&Log>),
+        revision: u32,
+        (season, total): (u32, u32),
+        run: Run,
+        edit: &mut Edit,
+    ) -> Ack {
+        let (epoch, log) = (self.fleet.epoch(), &mut self.log);
+        let (change, before) = (Change::Total { season, total }, log.totals[field]);
+        let held = ahead.map_or(before, |it| it.totals[field]);
+        // A lower one is a late repeat, unless it allows for a correction that went with another log.
+        if total == held || total < held && log.gaps.is_empty() {
+            return Ack::new(Receipt::unanswered(run), true);
+        }
+        let tally = change.apply(before.into(), log.season) as u32;
+        log.set_total(run.max(count(log.row.run)), field, tally);
+        log.last_pending_season = log.last_pending_season.max(season);
+        let number = InputNumber {
+            session: log.session.id,
+            serial: log.session.taken,
+        };
+        let given = Given {
+            run,
+            number: Some(number),
+        };
+        log.readings[field] = Some(given);
+        if season == log.season {
+            log.note_change(field, before, change, number);
+        }
+        let logged = Logged {
+            number,
+            key: Key::None,
+            field: log.fields[field].name.clone(),
+            change,
+            since: Stamp { epoch, run },
+            given,
+            told: log.last_due,
+            due: log.last_due,
+            state: State::Held,
+            earliest: None,
+            season: Some(log.season),
+            revision,
+            key_since: None,
+        };
+        log.append(&logged, edit);
+        Ack::new(self.receipt(&logged, Receipt::default()), false)
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quiet_mesh_client::{Settlement, Total};
 use quiet_mesh_core::{
-    Fate, Input, Receipt, Refusal, Run, Screened, Stamp, TotalFate, TotalReport, Tracked,
+    Fate, Input, Receipt, Refusal, Run, Screened, Stamp, Time, TotalFate, TotalReport, Tracked,
 };
 
 use super::{Answer, FATE_KEY, Handlers};
@@ -79,17 +79,18 @@ impl Handlers {
             self.confirm_run_if_due().await?;
         }
         self.shared.update(|state| {
-            // A change that no run has committed may come late, or never.
-            let is_committed = state.changes.committed().is_some();
-            let first_run = (state.shut_out.as_ref())
-                .filter(|_| is_committed)
-                .map(|it| it.first_run);
             let season = state.identity.fleet.season();
-            let next =
-                (state.pending.as_ref()).filter(|it| is_committed && it.fleet.season() > season);
-            let input = input.new_season_from(next.map(|it| it.first_run()));
-            let input = input.await_proof(|field| state.is_field_unproven(field));
-            (state.node).submit_screened(ticket, input.shut_out_from(first_run));
+            let next = (state.pending.as_ref()).filter(|it| it.fleet.season() > season);
+            let mut input = (input.new_season_from(next.map(|it| it.first_run())))
+                .shut_out_from(state.shut_out.as_ref().map(|it| it.first_run))
+                .await_proof(|field| state.is_field_unproven(field));
+            // A change can come late, or never. It begins only after a run that has yet to end.
+            if state.changes.committed().is_none() {
+                let run = state.node.status().time.and_then(Time::run);
+                let open_run = run.map_or(0, |it| it + Run::from(state.node.is_over(it)));
+                input = input.end_in_doubt_until(open_run + 1);
+            }
+            (state.node).submit_screened(ticket, input);
         });
         let response = self.saved(ticket).await?;
         self.check_both_logs(Refusal::NotSaved)?;
