@@ -166,6 +166,8 @@ class Station(Sender):
 
     def report(self, **condition: float) -> None:
         """Gives the next reports a `lat` and `lon`, or an `x_m` and `y_m`, or a `battery` in percent."""
+        if condition.get("battery") is not None:
+            condition["battery"] = round(condition["battery"])
         _persist(partial(self.call, "/v1/condition", condition), time.monotonic() + self.timeout)
 
     def call(self, target: str, body: Json | None = None) -> Json:
@@ -348,12 +350,14 @@ class Station(Sender):
         is_withdrawn = False
         with suppress(*_NOTE_ERRORS):
             lines = note(body["key"], "order/").read()
-            if noted := next((it for it in lines if it["text"] == text), {}):
-                body.setdefault("given", noted["given"])
-                body.setdefault("place", noted.get("place"))
+            noted = next((it for it in lines if it["text"] == text), {})
             if line := noted or next((it for it in lines if it["text"] is None), {}):
                 withdrawals = note(line["id"], "withdrawn/").read()
                 is_withdrawn = any(it is True or it == text for it in withdrawals)
+        # New hardware, or software that has started afresh, may give a new call for help an old key.
+        if noted and (is_withdrawn or not body.get("urgent")):
+            body.setdefault("given", noted["given"])
+            body.setdefault("place", noted.get("place"))
         if is_withdrawn and self.call(f"/v1/orders/{line['id']}")["status"] == "no-record":
             if not noted:
                 message = "an order with this key was withdrawn, and its text is not known"

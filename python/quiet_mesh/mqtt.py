@@ -260,6 +260,9 @@ class _Call:
             if line["text"] == self._text():
                 withdrawals = self._read(self._fleet, "withdrawn/", str(line["id"]))
                 withdrawn = {"withdrawn": True} if self._text() in withdrawals else {}
+                # A new call for help may have an old key.
+                if self.body.get("urgent") and not withdrawn:
+                    break
                 return {"given": line["given"], "place": line.get("place")} | withdrawn
         return {}
 

@@ -38,10 +38,18 @@ pub fn quoted(text: &str) -> String {
 
 /// Keeps a spreadsheet from running text as a formula.
 pub fn as_text(text: &str) -> String {
-    match text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@']) {
-        true => format!("'{text}"),
-        false => text.to_owned(),
-    }
+    let guard = |part: &str| {
+        let is_formula = part
+            .trim_start()
+            .trim_start_matches('"')
+            .starts_with(['=', '+', '-', '@']);
+        match part.starts_with(['\t', '\r']) || is_formula {
+            true => format!("'{part}"),
+            false => part.to_owned(),
+        }
+    };
+    // In much of Europe, a spreadsheet begins a cell at each semicolon.
+    Vec::from_iter(text.split(';').map(guard)).join(";")
 }
 
 /// "1 post" or "2 posts".

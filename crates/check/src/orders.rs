@@ -75,6 +75,15 @@ fn untruth(
         facts.stations.get(id).is_some_and(|it| it.missed(run)) && !has_learned(id, run)
     };
     match told {
+        // A run can spread an urgent order that its result has no room for.
+        ToldOrder::Delivered { run, .. }
+            if lacks(run)
+                && sent.to.is_some()
+                && sent.received.is_some_and(|it| it <= run)
+                && run as i64 <= at.run =>
+        {
+            None
+        }
         ToldOrder::Carried { run } | ToldOrder::Delivered { run, .. } if lacks(run) => {
             Some("that run's result lacks it")
         }

@@ -57,7 +57,7 @@ pub struct OrderReport {
     /// Its rank among the station's orders with that `given`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub place: Option<u32>,
-    /// The last run that spread an open urgent order to the rovers in reach, and had it in no result here.
+    /// The last run that spread an urgent order to the rovers in reach, and had it in no result here, until it is delivered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heard: Option<Run>,
 }

@@ -135,16 +135,17 @@ impl<'a> Link<'a> {
 
     /// Subscribes at QoS 1, and returns once the broker has granted or refused each.
     pub fn subscribe_if_allowed(&mut self, topics: &[String]) -> Result<()> {
-        self.try_subscribing(topics, QoS::AtLeastOnce)
-    }
-
-    pub fn try_subscribing(&mut self, topics: &[String], qos: QoS) -> Result<()> {
-        self.subscribing.extend(topics.iter().map(|_| None));
-        (topics.iter()).for_each(|it| self.wire.subscribe(it, qos));
+        self.ask_for(topics, QoS::AtLeastOnce);
         self.await_subscriptions()
     }
 
-    /// The same. A broker may end the connection at one that it denies, and the next then does without.
+    /// Subscribes to topics that it can do without. The next subscription waits for these answers too.
+    pub fn ask_for(&mut self, topics: &[String], qos: QoS) {
+        self.subscribing.extend(topics.iter().map(|_| None));
+        (topics.iter()).for_each(|it| self.wire.subscribe(it, qos));
+    }
+
+    /// The same as [`Self::subscribe_if_allowed`]. A broker may end the connection at one that it denies, and the next then does without.
     pub fn subscribe_or_do_without(&mut self, topics: &[String]) -> Result<()> {
         if !self.broker.owes_answer.swap(true, Relaxed) {
             self.subscribe_if_allowed(topics)?;

@@ -19,6 +19,7 @@ pub(crate) enum Loss {
     Session,
     State,
     Access,
+    /// Only a store of 0.15.0 has this. The history now knows which records it lacks.
     Records,
     Reports,
 }

@@ -21,7 +21,7 @@ pub(crate) fn render(
     #[rustfmt::skip]
     let gauges = [
         // Prometheus keeps the endings _sum and _count for histograms.
-        ("census_sum_samples", "The sum of the last census", census.map(|it| it.found.sum)),
+        ("census_sum_samples", "The sum of the last census", census.and_then(|it| it.found.sum)),
         ("census_count_rovers", "The count of the last census", census.map(|it| it.found.count)),
         ("census_season_sum_samples", "Its sum, with the tallies of the rovers that it left out", census.and_then(|it| it.found.season_sum)),
         ("census_excluded_rovers", "The rovers that it left out", excluded.map(|it| it.excluded.len() as u64)),

@@ -56,7 +56,7 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
                 continue;
             }
             let reports = Vec::from_iter(window.reports.iter().filter_map(|it| key.open(it)));
-            let (answers, gaps) = history.add_window(status.station, window.run, &reports)?;
+            let answers = history.add_window(status.station, window.run, &reports)?;
             let nonce = uuid::Uuid::new_v4().as_u128() as u32;
             let acknowledgement = Acknowledgement::after_backup(
                 key,
@@ -65,9 +65,6 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
                 answers,
             );
             gateway.station.acknowledge(&acknowledgement)?;
-            if !gaps.is_empty() {
-                gateway.note_loss(Loss::Records)?;
-            }
         }
         gateway.view().report(Part::Reports, None);
         wait = WAIT;

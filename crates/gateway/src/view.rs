@@ -35,6 +35,9 @@ const RECORDING_S: i64 = 2;
 /// A history that is failing gets the rows of so many runs once it is mended.
 const UNRECORDED_RUNS: usize = 144;
 
+/// An alarm names so many.
+const NAMED_ROVERS: usize = 12;
+
 /// What can fail by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
@@ -171,7 +174,13 @@ impl View {
         let backup = reported("needs-backup").next().map(|_| {
             "rovers will soon forget records that only this history has: run `quiet-mesh backup` to another disk".to_owned()
         });
+        let gaps = &self.summary.gaps;
+        let gaps = (!gaps.is_empty()).then(|| {
+            let (count, named) = (gaps.len(), &gaps[..gaps.len().min(NAMED_ROVERS)]);
+            format!("the history lacks records of {count} of the rovers, among them {named:?}, which another history had saved: `restore` a backup of that")
+        });
         (lasting
+            .chain(gaps)
             .chain(clock)
             .chain(backup)
             .chain(self.losses.alarms())

@@ -160,6 +160,11 @@ impl Site {
             Ok(is_operator) if request.uri().path() == "/orders" => {
                 order(request, is_operator, gateway).await?
             }
+            // A browser asks for another secret only when it is refused.
+            Ok(false) if request.uri().path() == "/login" => {
+                plain(401, "give the secret of --operator-secret-file")
+            }
+            Ok(true) if request.uri().path() == "/login" => plain(303, "you are the operator"),
             Ok(_) if ![Method::GET, Method::HEAD].contains(request.method()) => {
                 plain(501, "only /orders takes a POST: inputs go by MQTT")
             }
@@ -174,7 +179,9 @@ impl Site {
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
             .header(header::CONTENT_SECURITY_POLICY, POLICY);
-        if status == 401 {
+        if status == 303 {
+            response = response.header(header::LOCATION, "./");
+        } else if status == 401 {
             let challenge = r#"Basic realm="Quiet Mesh", charset="UTF-8""#;
             response = response.header(header::WWW_AUTHENTICATE, challenge);
         }

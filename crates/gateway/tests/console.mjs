@@ -22,7 +22,7 @@ async function open(options) {
   const page = await browser.newPage(options);
   page.setDefaultTimeout(600_000);
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 400/.test(line.text()) && problems.push(line.text()));
+  page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 4(00|22)/.test(line.text()) && problems.push(line.text()));
   page.on("request", (it) => it.url().startsWith(url) || problems.push(`it fetched ${it.url()}`));
   await page.goto(url);
   return page;
@@ -79,12 +79,46 @@ await desk.getByLabel("The order").fill("Evacuate");
 await desk.getByLabel("Urgent").check();
 await desk.getByRole("button", { name: "Send" }).click();
 await sees(desk, "#orders li", /Urgent, to all: Evacuate[^]*Delivered/);
-await desk.getByRole("button", { name: "Clear" }).click();
-await phone.locator("#urgent p").waitFor({ state: "hidden" });
+assert.equal(await desk.locator("#urgent p").count(), 0, "base camp's own order is no alarm");
+
+// A second click, however slow, does not clear the message that has slid under the pointer.
+for (const rover of [3, 4]) run("order", `demo/fleet/station-${rover}`, `Help ${rover}`, "--urgent", "--to", "2");
+await desk.locator("#urgent p").nth(1).waitFor();
+await desk.evaluate(async () => {
+  const first = () => document.querySelector("[data-clear]");
+  while (first().disabled) await new Promise((done) => setTimeout(done, 50));
+  const moved = new Promise((done) => new MutationObserver(() => document.querySelectorAll("[data-clear]").length < 2 && done()).observe(document.getElementById("urgent"), { childList: true, subtree: true }));
+  first().click();
+  await moved;
+  first().click();
+});
+await sees(desk, "#messages li", /Urgent, from .* to Cedar 1 #2: Help \d[^]*Cleared at/);
+await desk.locator("[data-clear]:enabled").waitFor();
+assert.equal((await (await fetch(`${url}console.json`)).json()).urgent.length, 1);
+
+// A selection and the focus outlast the page's updates.
+await desk.locator("[data-clear]").focus();
+const selected = await desk.locator("#missing li", { hasText: "Larch 1" }).locator("small > span").last().evaluate((it) => (getSelection().selectAllChildren(it), it.textContent));
+const drawn = await desk.locator("#head").textContent();
+await desk.waitForFunction((before) => document.getElementById("head").textContent !== before, drawn);
+assert.deepEqual(await desk.evaluate(() => [`${getSelection()}`, document.activeElement.textContent]), [selected, "Clear"]);
 assert.equal((await phone.locator("img").count()) + (await desk.locator("img").count()), 0);
 await phone.getByLabel("The order").fill("x".repeat(2000));
 await phone.getByRole("button", { name: "Send" }).tap();
-await sees(phone, "#orders li", /Refused/);
+await sees(phone, "#orders li", /x{2000}[^]*Refused/);
+await phone.getByLabel("The order").fill("y".repeat(600));
+let asked = 0;
+await phone.route("**/orders", async (it) => {
+  // The form waits only so long for the station, so on a busy machine its second request waits here.
+  let response = await it.fetch();
+  while (asked > 0 && response.ok()) response = await it.fetch();
+  asked += 1;
+  await it.fulfill({ response });
+});
+await phone.getByRole("button", { name: "Send" }).tap();
+await sees(phone, "#answer", /Not sent: the text has 600 bytes/);
+assert.equal(await phone.getByLabel("The order").inputValue(), "y".repeat(600));
+await phone.unroute("**/orders");
 
 // Another site cannot have the operator's browser order: by a form, by a plain POST, or by JSON.
 const forged = JSON.stringify({ text: "forged", key: "forged" });
@@ -129,7 +163,12 @@ await sees(phone, "#missing", /As of run \d+/);
 const gateway = Number(execFileSync("pgrep", ["--parent", `${demo.pid}`, "--full", " gateway "], { encoding: "utf8" }));
 process.kill(gateway, "SIGSTOP");
 await phone.getByText(/The gateway has not answered for \d+ s/).waitFor();
-assert.match(run("rovers", "demo/fleet/station-0"), /^old +No gateway[^]*missing in run [^\n]*not known now/);
+assert.match(await phone.locator("#missing").innerText(), /Not known now/);
+const [banner, message] = await phone.evaluate(() => (scrollTo(0, 600), ["#lost", "#urgent p"].map((it) => document.querySelector(it).getBoundingClientRect().toJSON())));
+assert.ok(banner.bottom <= message.top, "the banner covers an urgent message");
+await phone.getByRole("button", { name: "Clear" }).tap();
+await sees(phone, "#not-cleared", /did not answer/);
+assert.match(run("rovers", "demo/fleet/station-0"), /(^|\n)old +No gateway[^]*missing in run [^\n]*not known now/);
 process.kill(gateway, "SIGCONT");
 await phone.locator("#lost").waitFor({ state: "hidden" });
 

@@ -1,7 +1,7 @@
 //! `quiet-mesh export`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -146,7 +146,12 @@ impl Export {
             .iter()
             .flat_map(|it| it.split(' '))
             .map(str::to_owned);
-        Table::new(self.format(), columns.chain(more).collect(), out)
+        Table::new(
+            self.format(),
+            columns.chain(more).collect(),
+            out,
+            self.out.is_none() && io::stdout().is_terminal(),
+        )
     }
 
     fn relays(&self, console: &Console, zone: &TimeZone) -> Result<Table> {

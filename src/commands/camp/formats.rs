@@ -50,6 +50,7 @@ impl Display for Cell<'_> {
 pub(super) struct Table {
     pub format: Format,
     out: BufWriter<Box<dyn Write>>,
+    is_on_terminal: bool,
     columns: Vec<String>,
     /// How many lines it has been given, and how many of them had no place on Earth.
     pub lines: usize,
@@ -59,16 +60,26 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub fn new(format: Format, columns: Vec<String>, out: Box<dyn Write>) -> Result<Self> {
+    pub fn new(
+        format: Format,
+        columns: Vec<String>,
+        out: Box<dyn Write>,
+        is_on_terminal: bool,
+    ) -> Result<Self> {
         let mut out = BufWriter::with_capacity(1 << 16, out);
         match format {
-            Format::Csv => write_csv(&mut out, columns.iter().map(|it| Cell::Text(Some(it))))?,
+            Format::Csv => write_csv(
+                &mut out,
+                columns.iter().map(|it| Cell::Text(Some(it))),
+                is_on_terminal,
+            )?,
             Format::Geojson => write!(out, r#"{{"type":"FeatureCollection","features":["#)?,
             Format::Gpx => writeln!(out, "{GPX}")?,
         }
         Ok(Table {
             format,
             out,
+            is_on_terminal,
             columns,
             lines: 0,
             unplaced: 0,
@@ -82,7 +93,7 @@ impl Table {
         let degrees = position.and_then(|it| it.lat.zip(it.lon));
         let (out, named) = (&mut self.out, self.columns.iter().zip(cells));
         match self.format {
-            Format::Csv => write_csv(out, cells.iter().copied())?,
+            Format::Csv => write_csv(out, cells.iter().copied(), self.is_on_terminal)?,
             Format::Geojson => {
                 let point = degrees
                     .map(|(lat, lon)| format!(r#"{{"type":"Point","coordinates":[{lon},{lat}]}}"#));
@@ -142,10 +153,15 @@ impl Table {
 }
 
 /// Numbers and flags are written as in JSON. No spreadsheet may run a user's text.
-fn write_csv<'a>(out: &mut impl Write, cells: impl Iterator<Item = Cell<'a>>) -> Result<()> {
+fn write_csv<'a>(
+    out: &mut impl Write,
+    cells: impl Iterator<Item = Cell<'a>>,
+    is_on_terminal: bool,
+) -> Result<()> {
     for (nth, cell) in cells.enumerate() {
         out.write_all(if nth > 0 { b"," } else { b"" })?;
         let text = match cell {
+            Cell::Text(Some(it)) if is_on_terminal => Cow::Owned(inert(&as_text(it))),
             Cell::Text(Some(it)) => Cow::Owned(as_text(it)),
             Cell::Word(Some(it)) => Cow::Borrowed(it),
             Cell::Whole(Some(_)) | Cell::Real(Some(_)) | Cell::Flag(_) => {

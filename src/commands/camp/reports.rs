@@ -151,6 +151,12 @@ impl Choice<'_> {
     /// A record has the time of the run that brought its end, and the position of its rover's report just before it
     /// was filed, or else just after. If neither came, it has none.
     pub fn records(&self, table: &mut Table) -> Result<()> {
+        let gaps = self.history.gaps()?.into_iter().map(|it| it.0);
+        if let gaps @ [_, ..] = &Vec::from_iter(gaps.filter(|&it| self.rover(it).is_some()))[..] {
+            eprintln!(
+                "warning: the history lacks earlier records of the rovers {gaps:?}, which another history had saved"
+            );
+        }
         for window in self.windows(self.history.runs_with_records()?) {
             let mut windows = BTreeMap::new();
             for it in self.history.records_in(window.run)? {

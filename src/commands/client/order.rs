@@ -153,6 +153,11 @@ fn describe(report: OrderReport, options: &str) -> String {
                 "was delivered by run {run}, but {unconfirmed} of the rovers did not confirm it"
             )
         }
+        OrderStatus::Expired | OrderStatus::Withdrawn if let Some(run) = report.heard => {
+            format!(
+                "is no longer sent, but run {run} had spread it, so the rovers in reach may have it"
+            )
+        }
         OrderStatus::Expired => "has passed its last run, and is not known to have arrived".into(),
         OrderStatus::Withdrawing => {
             format!("is no longer offered, but is not withdrawn until a run confirms that; {again}")

@@ -52,7 +52,8 @@ impl OrderNotes<'_> {
 
 impl Client {
     /// [`Self::order`], for an order that may have been sent before. It gets its `given` and `place`, and by the client's
-    /// [notes](Self::with_notes) it keeps its age, or stays withdrawn, though the rover has lost its log.
+    /// [notes](Self::with_notes) it keeps its age, or stays withdrawn, though the rover has lost its log. An urgent
+    /// order keeps its age only by its own `given`.
     pub fn offer_order(&self, order: &mut NewOrder) -> Result<OrderReport, Error> {
         let report = match order.key.clone().zip(self.notes_of_orders()?) {
             Some((key, notes)) => self.order_by_notes(order, &key, &notes)?,
@@ -121,17 +122,22 @@ impl Client {
         );
         let lines = notes.order(key).read::<Acknowledged>();
         let noted = lines.iter().find(|it| it.text == text);
-        order.given = order.given.or(noted.map(|it| it.given));
+        let withdrawals = notes.withdrawal(id).read();
+        let is_withdrawn = [text, None]
+            .iter()
+            .any(|&it| withdrawals.contains(&withdrawal_of(it)));
+        // New hardware, or software that has started afresh, may give a new call for help an old key.
+        let is_repeat = !order.urgent || is_withdrawn;
+        order.given = order
+            .given
+            .or(noted.filter(|_| is_repeat).map(|it| it.given));
         let noted_place = noted
             .filter(|it| Some(it.given) == order.given)
             .and_then(|it| it.place);
         order.place = order.place.or(noted_place);
         let may_be_known = order.given.is_some() || lines.iter().any(|it| it.text.is_none());
-        let withdrawals = notes.withdrawal(id).read();
         if may_be_known
-            && [text, None]
-                .iter()
-                .any(|&it| withdrawals.contains(&withdrawal_of(it)))
+            && is_withdrawn
             && self.wait_for_order(id, Duration::ZERO)?.status == OrderStatus::NoRecord
         {
             return match order.given {

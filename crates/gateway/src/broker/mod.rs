@@ -84,13 +84,13 @@ fn client_id(fleet: &str, topic: &str) -> String {
 
 /// Serves one connection, until it fails.
 pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
+    // `online` must be true from its first word on.
+    while gateway.view().is_up(Part::Station).is_none() {
+        std::thread::sleep(IDLE / 20);
+    }
     let Some((fleet, station)) = gateway.rover()? else {
         return Ok(());
     };
-    // `online` must be true from its first word on.
-    if gateway.view().is_up(Part::Station).is_none() {
-        return Ok(());
-    }
     let own = format!("{}/station/{station}", broker.prefix);
     let id = client_id(&fleet, &own);
     let [mark, heard_mark, old_heard_mark, records] = ["result", "heard-date", "heard", "records"]

@@ -168,9 +168,6 @@ impl Session<'_> {
 
     /// Returns whether there may be more.
     pub(super) fn publish_records(&mut self) -> Result<bool> {
-        if !self.records.has_left_claims {
-            self.leave_claims()?;
-        }
         let own = self.station;
         let edition = self.gateway.view().history_edition;
         let has_waited = self.records.waiting_since.map(|it| it.elapsed() > PATIENCE);
@@ -187,6 +184,9 @@ impl Session<'_> {
         };
         if batch.is_empty() {
             (self.records.done, self.records.waiting_since) = (edition, None);
+            if !self.records.has_left_claims {
+                self.leave_claims()?;
+            }
             return Ok(false);
         }
         if has_waited.is_none() && self.records.turn.is_some_and(|it| it.station != own) {
@@ -195,9 +195,9 @@ impl Session<'_> {
         let mut new = Vec::from_iter(batch.iter().map(|it| it.0.station));
         new.retain(|&it| self.records.followed.insert(it));
         let topics = Vec::from_iter(new.iter().map(|&it| self.record_topic(it)));
+        let claims = Vec::from_iter(new.iter().map(|it| format!("{turn_topic}/+/{it}")));
+        self.link.ask_for(&claims, QoS::AtMostOnce);
         self.link.subscribe(&topics, QoS::AtMostOnce)?;
-        let topics = Vec::from_iter(new.iter().map(|it| format!("{turn_topic}/+/{it}")));
-        self.link.try_subscribing(&topics, QoS::AtMostOnce)?;
         if has_waited.is_none() && self.records.waiting_since.is_some() {
             return Ok(false);
         }

@@ -170,6 +170,9 @@ pub struct Absence {
     /// What the runs hint at, and the same in words. None of it is sure.
     pub cause: String,
     pub why: String,
+    /// The same for a reader who may not know where the rover was.
+    #[serde(skip)]
+    pub(super) public_hint: (String, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -401,9 +404,18 @@ impl Console {
     /// Leaves out what the mesh hides best: each rover's samples and records, and where it is.
     pub(crate) fn without_secrets(mut self) -> Self {
         self.tallies = None;
+        // The two sums differ by the samples of the rovers that are missing, and those are named.
+        if let Some(Finding { found, .. }) = &mut self.census {
+            found
+                .sum
+                .take_if(|sum| found.season_sum.is_some_and(|it| it != *sum));
+        }
         for rover in &mut self.rovers {
             (rover.tally, rover.today) = (None, None);
             rover.report.iter_mut().for_each(|it| it.waiting = None);
+            if let Some(it) = &mut rover.absence {
+                (it.cause, it.why) = it.public_hint.clone();
+            }
             rover.position.take_if(|it| it.kind != "fence");
         }
         self

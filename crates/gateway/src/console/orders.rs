@@ -1,6 +1,8 @@
 //! The orders that are sent from the console. Each is a request like one from the broker, so it outlasts the
 //! gateway and the rover's disk.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use quiet_mesh_client::Timestamp;
 use quiet_mesh_core::Receipt;
@@ -14,6 +16,7 @@ use crate::{Gateway, archive};
 
 /// The name in the store of the keys that the console lists, each with its time, newest first.
 const SENT: &str = "console-orders";
+/// It lists so many, and any earlier one that is still open.
 const LISTED: usize = 20;
 
 type Sent = Vec<(String, Timestamp)>;
@@ -38,7 +41,15 @@ pub(crate) fn send(gateway: &Gateway, message: &[u8]) -> Result<Value> {
         let mut sent: Sent = gateway.store.get(SENT)?.unwrap_or_default();
         sent.retain(|it| it.0 != request.key);
         sent.insert(0, (request.key.clone(), Timestamp::now()));
-        sent.truncate(LISTED);
+        let open = requests.lock();
+        let open_keys = open
+            .values()
+            .filter(|it| it.kind == Kind::Order && !it.is_over);
+        let open_keys = HashSet::<_>::from_iter(open_keys.map(|it| &it.key));
+        let mut earlier = sent.split_off(sent.len().min(LISTED));
+        earlier.retain(|it| open_keys.contains(&it.0));
+        drop(open);
+        sent.extend(earlier);
         gateway.store.set(SENT, &sent)?;
         batch.answers.push(request.answer());
     }

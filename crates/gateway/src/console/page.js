@@ -1,31 +1,55 @@
 // Keeps the page up to date, moves its map, and sends its orders. The gateway draws all that it shows.
 const REFRESH_MS = 3000;
 const LOST_MS = 10_000;
+// So long, a Clear that has moved takes no click, and the form waits to hear whether the station refuses its order.
+const SETTLE_MS = 1500;
+const VERDICT_MS = 3000;
 const CLOSEST_M = 60;
 const byId = (id) => document.getElementById(id);
 // A page whose address has a password in it may fetch no address that has.
 const here = (path) => new URL(path, location.origin + location.pathname);
 const post = (body) => fetch(here("orders"), { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body), signal: AbortSignal.timeout(LOST_MS) });
 const map = byId("map");
-const drawn = new Map([...document.querySelectorAll("[data-live]")].map((it) => [it.id, it.outerHTML]));
+const clears = () => [...document.querySelectorAll("[data-clear]")];
 let heardAt = Date.now();
-let view, chosen, draft;
+let settledAt = 0;
+let view, chosen, draft, isLockedOut;
 
-// A part that has not changed stays in place, and one that has keeps its scrolling and its choice.
+// Changes only what differs, so that a selection, the focus and the scrolling stay. A control never changes its meaning.
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  const meaning = (it) => [it.nodeName, ...["data-clear", "data-station", "href", "value"].map((name) => it.getAttribute?.(name))].join();
+  if (meaning(old) !== meaning(fresh)) return old.replaceWith(fresh);
+  if (!old.attributes) return void (old.data = fresh.data);
+  for (const { name } of [...old.attributes]) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  const [olds, news] = [[...old.childNodes], [...fresh.childNodes]];
+  news.forEach((it, at) => (at < olds.length ? update(olds[at], it) : old.append(it)));
+  olds.slice(news.length).forEach((it) => it.remove());
+}
+
+function settle() {
+  for (const button of clears()) button.disabled = performance.now() < settledAt;
+}
+
 async function refresh() {
   const answer = await fetch(here(""), { signal: AbortSignal.timeout(LOST_MS) });
+  isLockedOut = answer.status === 401;
   if (!answer.ok) return;
   const page = new DOMParser().parseFromString(await answer.text(), "text/html");
-  const lists = (part) => [part, ...part.querySelectorAll(".list")];
+  const before = clears().map((it) => it.dataset.clear);
   for (const fresh of page.querySelectorAll("[data-live]")) {
     const old = byId(fresh.id);
-    if (!old || drawn.get(fresh.id) === fresh.outerHTML) continue;
-    drawn.set(fresh.id, fresh.outerHTML);
-    const [scrolls, value] = [lists(old).map((it) => it.scrollTop), old.value];
-    old.replaceWith(fresh);
-    lists(fresh).forEach((it, at) => (it.scrollTop = scrolls[at] ?? 0));
-    if (value) fresh.value = value;
+    const value = old?.value;
+    if (old) update(old, fresh);
+    if (value && old.value !== value) old.value = value;
   }
+  // A click that was aimed at one message must not clear another that has slid into its place.
+  if (clears().some((it, at) => at < before.length && it.dataset.clear !== before[at])) {
+    settledAt = performance.now() + SETTLE_MS;
+    setTimeout(settle, SETTLE_MS + 10);
+  }
+  settle();
   for (const id of ["chart", "order"].filter(byId)) byId(id).hidden = page.getElementById(id)?.hidden ?? true;
   [document.title, heardAt] = [page.title, Date.now()];
   look();
@@ -35,8 +59,9 @@ async function refresh() {
 function watch() {
   const silentMs = Date.now() - heardAt;
   const span = silentMs < 120_000 ? `${Math.round(silentMs / 1000)} s` : `${Math.round(silentMs / 60_000)} min`;
-  byId("lost").textContent = `The gateway has not answered for ${span}. All that follows, with its ages, is as it stood at ${byId("drawn").textContent}.`;
-  byId("lost").hidden = !document.body.classList.toggle("lost", Math.abs(silentMs) > LOST_MS);
+  const trouble = isLockedOut ? "The gateway's secret has changed: load this page again, and give the new one" : `The gateway has not answered for ${span}`;
+  byId("lost").textContent = `${trouble}. All that follows, with its ages, is as it stood at ${byId("drawn").textContent}.`;
+  byId("lost").hidden = !document.body.classList.toggle("lost", isLockedOut || Math.abs(silentMs) > LOST_MS);
 }
 
 async function follow() {
@@ -90,10 +115,17 @@ function zoom(factor, { clientX, clientY } = {}) {
 function choose(id) {
   const mark = markOf(id);
   chosen = mark ? Number(id) : undefined;
-  byId("chosen").textContent = `No position of station ${id} is known here.`;
+  byId("chosen").textContent = map.dataset.withheld ?? `No position of station ${id} is known here.`;
   if (mark) view = { x: placeOf(mark).e, y: placeOf(mark).f, px: Math.min(view?.px ?? 2, whole().px / 2) };
   look();
   map.scrollIntoView({ block: "center" });
+}
+
+async function clear(id) {
+  const answer = await post({ clear: id }).catch(() => {});
+  byId("not-cleared").textContent = answer ? `Not cleared: ${await answer.text()}` : "The gateway did not answer, so the message may not be cleared.";
+  byId("not-cleared").hidden = Boolean(answer?.ok);
+  await refresh().catch(() => {});
 }
 
 const fingers = new Map();
@@ -118,7 +150,7 @@ map.onwheel = (event) => {
 document.onclick = (event) => {
   const { dataset, hash } = event.target.closest("[data-zoom], [data-clear], .mark, a[href^='#station-']") ?? { dataset: {} };
   if (hash) event.preventDefault();
-  if (dataset.clear) post({ clear: dataset.clear }).then(refresh).catch(() => {});
+  if (dataset.clear) event.detail > 1 || clear(dataset.clear);
   else if (dataset.zoom) zoom(Number(dataset.zoom));
   else if (hash || dataset.station) choose(dataset.station ?? hash.replace("#station-", ""));
 };
@@ -133,16 +165,26 @@ byId("find").onchange = ({ target }) => {
   look();
 };
 
+// Only the station knows what it has room for. A repeat gets the latest answer.
+async function verdict(order) {
+  for (const end = performance.now() + VERDICT_MS; ; await new Promise((done) => setTimeout(done, 200))) {
+    const answer = await post(order);
+    const text = await answer.text();
+    if (!answer.ok || JSON.parse(text).fate !== "queued" || performance.now() > end) return [answer, text];
+  }
+}
+
 // The same order again has the same key, so one whose answer was lost is carried once.
 byId("order")?.addEventListener("submit", async (event) => {
   event.preventDefault();
   const order = { text: byId("text").value, to: byId("to").value === "all" ? undefined : Number(byId("to").value), urgent: byId("is-urgent").checked || undefined };
   if (Object.keys(order).some((it) => draft?.[it] !== order[it])) draft = { ...order, key: `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
   try {
-    const answer = await post(draft);
-    const text = await answer.text();
+    const sent = draft;
+    const [answer, text] = await verdict(sent);
     byId("answer").textContent = answer.ok ? "" : `Not sent: ${answer.status === 422 ? JSON.parse(text).message : text}`;
-    if (answer.ok) [draft, byId("text").value, byId("is-urgent").checked] = [undefined, "", false];
+    if (draft === sent && (answer.ok || answer.status === 422)) draft = undefined;
+    if (answer.ok && byId("text").value === sent.text) [byId("text").value, byId("is-urgent").checked] = ["", false];
   } catch {
     byId("answer").textContent = "The gateway did not answer, and may have the order. Send it again: it is carried once.";
   }

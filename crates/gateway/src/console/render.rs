@@ -96,7 +96,11 @@ fn prepare(
         let get = |name| f64::try_from(it.get_attr(name).ok()?).ok();
         Some(match get("lat").zip(get("lon")) {
             Some((lat, lon)) => format!("{lat:.5}, {lon:.5}"),
-            None => format!("{:.0}, {:.0} m", get("x_m")?, get("y_m")?),
+            None => format!(
+                "{}, {} m",
+                get("x_m")?.round() as i64,
+                get("y_m")?.round() as i64
+            ),
         })
     });
     (templates, facts)

@@ -328,3 +328,69 @@ fn a_number_that_the_fleet_rests_in_is_no_run_without_a_result() {
     assert!(is_current(camp, json!([{"from": 0, "every": 3}])));
     assert!(!is_current(camp, json!([])));
 }
+
+#[test]
+fn a_missing_rover_points_only_to_a_silent_relay_that_is_near_it() {
+    let camp = &mut Camp::new();
+    let relays = [(7, 0.0), (8, 2_000.0), (9, 4_000.0), (10, 6_000.0)];
+    let relays =
+        relays.map(|(station, x_m)| json!({"station": station, "place": {"x_m": x_m, "y_m": 0}}));
+    camp.view.map = from_value(json!({"fence": relays})).unwrap();
+    let fence =
+        json!({"run": 1, "relays": 4, "down": [], "cut_off": [10], "unserved": [], "weak": []});
+    camp.view.fence = from_value(fence).ok();
+    camp.commit(0, &[], 0);
+    let result = json!({"count": 5, "sum": 0, "relays_down": [7, 9, 10]});
+    camp.report(
+        1,
+        json!({"status": "committed", "excluded": [2], "result": result}),
+    );
+    let mut rover = camp.console(1, 0, 0).rovers.remove(0);
+    for (x_m, hint) in [
+        (4_100, "relay 9 fell"),
+        (2_100, "only this run"),
+        (5_900, "behind a break"),
+    ] {
+        rover.position = from_value(json!({"kind": "reported", "x_m": x_m, "y_m": 0})).ok();
+        let departure = &camp.view.summary.departures[&2];
+        let it = super::missing::absence(&camp.view, &camp.setting, &rover, departure);
+        assert!(it.why.contains(hint), "{it:?}");
+        assert!(
+            it.public_hint
+                .1
+                .starts_with("It left as relays fell silent")
+        );
+    }
+}
+
+#[test]
+fn a_rover_that_is_off_keeps_its_day_s_finds_through_a_new_season() {
+    let camp = &mut Camp::new();
+    camp.commit(2, &[], 900);
+    let rows = json!({"run": 2, "season": 0, "rows": [{"station": 4, "counted": {"tally": 900}}]});
+    camp.history.add_rows(&from_value(rows).unwrap()).unwrap();
+    camp.commit(3, &[], 0);
+    camp.rows(3, (1, 3), 0);
+    assert_eq!(camp.console(3, 1, 0).rovers[4].today, Some(900));
+}
+
+#[test]
+fn a_reader_gets_no_sum_that_a_missing_rover_s_samples_follow_from() {
+    let camp = &mut Camp::new();
+    let sums = |it: Console| it.census.map(|it| (it.found.sum, it.found.season_sum));
+    camp.commit(0, &[], 77);
+    assert_eq!(
+        sums(camp.console(0, 0, 0).without_secrets()),
+        Some((Some(77), Some(77)))
+    );
+    let result = json!({"count": 5, "sum": 70, "season_sum": 77});
+    camp.report(
+        1,
+        json!({"status": "committed", "excluded": [2], "result": result}),
+    );
+    assert_eq!(sums(camp.console(1, 0, 0)), Some((Some(70), Some(77))));
+    assert_eq!(
+        sums(camp.console(1, 0, 0).without_secrets()),
+        Some((None, Some(77)))
+    );
+}

@@ -54,6 +54,7 @@ const CAMP_SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS published (broker TEXT NOT NULL, station INTEGER NOT NULL, id TEXT NOT NULL, place INTEGER NOT NULL,
         point INTEGER, depth INTEGER NOT NULL, PRIMARY KEY (broker, station, id)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS published_in_order ON published (broker, station, place);
+    CREATE TABLE IF NOT EXISTS gaps (station INTEGER NOT NULL, point INTEGER NOT NULL, found_ms INTEGER NOT NULL, UNIQUE (station, point));
     CREATE TABLE IF NOT EXISTS idle (station INTEGER PRIMARY KEY);";
 
 pub(super) const KEEP_BEST_RUN: &str = "ON CONFLICT DO UPDATE SET

@@ -20,7 +20,12 @@ pub(super) fn misdated(days: &[Date]) -> Vec<usize> {
         let behind = days[next..].iter().take_while(|&&it| it < last).count();
         // A computer that boots with an old date is the usual case. It falls before all, and comes back.
         let is_old_date = sound == 0 && next + behind < days.len();
-        if behind > believed.len() - sound && !is_old_date {
+        // One that was ahead has leapt there, and has now come back to about where it was.
+        let has_leapt = sound.checked_sub(1).is_some_and(|it| {
+            let [left, leapt] = [it, sound].map(|it| days[believed[it]]);
+            2 * (days[next] - left).get_days() + 1 < (leapt - left).get_days()
+        });
+        if has_leapt || behind > believed.len() - sound && !is_old_date {
             wrong.extend(believed.drain(sound..));
         } else {
             wrong.extend(next..next + behind);
@@ -41,5 +46,6 @@ fn a_stretch_that_is_out_of_step_is_found_whether_it_lies_behind_or_ahead() {
     assert_eq!(misdated(&[20, 1, 1, 1, 20]), [1, 2, 3]);
     assert_eq!(misdated(&[19, 20, 1]), [2]);
     assert_eq!(misdated(&[5, 30, 5, 6, 7]), [1]);
+    assert_eq!(misdated(&[5, 30, 30, 30, 5]), [1, 2, 3]);
     assert_eq!(misdated(&[30, 5, 6]), [0]);
 }

@@ -308,6 +308,7 @@ impl History {
                 into.database.execute_batch(
                     "INSERT OR IGNORE INTO main.links SELECT * FROM source.links
                          WHERE (station, id) IN (SELECT station, id FROM main.records);
+                     INSERT OR IGNORE INTO main.gaps SELECT * FROM source.gaps;
                      INSERT OR IGNORE INTO main.published SELECT * FROM source.published;",
                 )?;
             }

@@ -1,7 +1,8 @@
 //! The rovers' records, and which of them each broker has had.
 //!
 //! `links` has each record's place in its rover's chain: its **point**, which is a hash of all up to it, and the point
-//! before. `published` has a [`Claim`] for each record that a broker has had, from whichever gateway.
+//! before. `published` has a [`Claim`] for each record that a broker has had, from whichever gateway. `gaps` has the points
+//! that a rover no longer kept when they were asked for, and `idle` the rovers that last had nothing to send.
 //!
 //! Invariant: a record is passed over only if a claim names it, or proves by the chain that it came before. A place
 //! follows a rover's clock, so it decides only how long a record waits for such a proof.
@@ -9,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use quiet_mesh_client::{Run, StationId};
+use quiet_mesh_client::{Run, StationId, Timestamp};
 use quiet_mesh_core::reports::{self, Link};
 use rusqlite::{Row, params};
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,21 @@ impl History {
         let sql = "SELECT id, after FROM links WHERE station = ? AND point = ?";
         self.first(sql, params![station, point], |it| {
             Ok((it.get(0)?, it.get(1)?))
+        })
+    }
+
+    pub(super) fn add_gap(&self, station: StationId, point: u64) -> Result<()> {
+        let values = params![station, point, Timestamp::now().as_millisecond()];
+        self.execute("INSERT OR IGNORE INTO gaps VALUES (?, ?, ?)", values)
+            .map(drop)
+    }
+
+    /// The rovers of which it still lacks records that another history has saved, and when it last found that.
+    pub fn gaps(&self) -> Result<Vec<(StationId, Timestamp)>> {
+        let sql = "SELECT station, max(found_ms) FROM gaps
+            WHERE NOT EXISTS (SELECT 1 FROM links WHERE station = gaps.station AND point = gaps.point) GROUP BY station";
+        self.all(sql, |it| {
+            Ok((it.get(0)?, Timestamp::from_millisecond(it.get(1)?)?))
         })
     }
 

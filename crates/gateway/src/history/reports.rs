@@ -65,15 +65,14 @@ impl Reports {
 }
 
 impl History {
-    /// Saves the `reports` that the station `camp` heard in a `run`. Returns their answers, and the rovers that
-    /// no longer keep some records which the history lacks.
+    /// Saves the `reports` that the station `camp` heard in a `run`. Returns their answers.
     pub(crate) fn add_window(
         &self,
         camp: StationId,
         run: Run,
         reports: &[Report],
-    ) -> Result<(Vec<Answer>, Vec<StationId>)> {
-        let (mut answers, mut gaps) = (Vec::new(), Vec::new());
+    ) -> Result<Vec<Answer>> {
+        let mut answers = Vec::new();
         self.write(|| {
             for report in reports {
                 let (station, sql) = (
@@ -102,7 +101,9 @@ impl History {
                     )?;
                 }
                 answers.push(taken.answer);
-                gaps.extend(taken.has_gap.then_some(station));
+                if let Some(first) = taken.links.first().filter(|_| taken.has_gap) {
+                    self.add_gap(station, first.after)?;
+                }
             }
             let packed = Vec::from_iter(reports.iter().flat_map(pack));
             self.execute(
@@ -111,7 +112,7 @@ impl History {
             )
             .map(drop)
         })?;
-        Ok((answers, gaps))
+        Ok(answers)
     }
 
     /// What each rover last said in these `runs`.

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
-use quiet_mesh_client::{Run, StationId};
+use quiet_mesh_client::{Run, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
 use super::timeline::{Decided, Moment, Period, Timeline};
+use crate::loss::LASTS;
 
 #[derive(Default)]
 pub(crate) struct Summary {
@@ -19,6 +20,8 @@ pub(crate) struct Summary {
     pub departures: BTreeMap<StationId, Departure>,
     pub finds: Option<Finds>,
     pub records: u64,
+    /// The rovers of which the history lacks records, if it has found that within a day.
+    pub gaps: Vec<StationId>,
 }
 
 /// What the fleet found in one day of one season.
@@ -68,7 +71,10 @@ impl Summary {
             is_exact: it.is_exact,
             total: it.end.census.map(|it| it.total()),
         });
+        let gaps = history.gaps()?.into_iter();
+        let gaps = gaps.filter(|it| Timestamp::now().duration_since(it.1).unsigned_abs() < LASTS);
         Ok(Summary {
+            gaps: gaps.map(|it| it.0).collect(),
             days: days.collect(),
             departures: departures(&timeline.attendances()),
             finds: finds(history, &timeline)?,

@@ -242,3 +242,40 @@ fn no_day_is_exact_that_a_wrong_clock_or_an_unseen_season_may_have_changed() -> 
     assert_eq!(full.days()?, [(Some(107), false), (None, false)]);
     Ok(())
 }
+
+#[test]
+fn a_gateway_that_starts_before_its_restore_goes_on_from_the_backup() -> Result<()> {
+    let disk = Disk::new();
+    for (name, with_records) in [("new", &[2][..]), ("backup", &[1, 2])] {
+        let history = disk.history(name)?;
+        history.execute("INSERT INTO assemblers VALUES (1, ?1), (2, ?1)", [name])?;
+        for &station in with_records {
+            let record = reports::Record {
+                key: name.into(),
+                data: vec![],
+                place: 0,
+            };
+            history.add_record(station, 0, &record, Link { after: 0, point: 1 })?;
+        }
+    }
+    disk.history("backup")?
+        .restore(&disk.path("new"), disk.0.path())?;
+    let sql = "SELECT state FROM assemblers ORDER BY station";
+    let states = disk
+        .history("new")?
+        .all(sql, |it| Ok(it.get::<_, String>(0)?))?;
+    assert_eq!(states, ["backup", "new"]);
+    Ok(())
+}
+
+#[test]
+fn a_gap_in_a_rover_s_records_ends_with_the_restore_that_fills_it() -> Result<()> {
+    let disk = Disk::new();
+    let (new, old) = (disk.history("new")?, disk.history("old")?);
+    new.add_gap(1, 1)?;
+    old.put("a", 1, [0, 1])?;
+    assert_eq!(new.gaps()?.len(), 1);
+    old.restore(&disk.path("new"), disk.0.path())?;
+    assert!(new.gaps()?.is_empty());
+    Ok(())
+}

@@ -25,14 +25,16 @@ pub struct Moment {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Census {
     pub count: u64,
-    pub sum: u64,
+    /// That of the rovers which were counted. It is withheld where it would show the samples of the others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sum: Option<u64>,
     pub season_sum: Option<u64>,
 }
 
 impl Census {
     /// Early releases gave no `season_sum`.
     pub fn total(self) -> u64 {
-        self.season_sum.unwrap_or(self.sum)
+        self.season_sum.or(self.sum).unwrap_or(0)
     }
 }
 
@@ -61,7 +63,9 @@ impl Decided {
             moment: Moment::of(report),
             day: None,
             season: None,
-            census: Census::deserialize(result).ok(),
+            census: Census::deserialize(result)
+                .ok()
+                .filter(|it| it.sum.is_some()),
             excluded: excluded.to_vec(),
             has_rows: false,
             relays_down: Vec::deserialize(&result["relays_down"]).unwrap_or_default(),

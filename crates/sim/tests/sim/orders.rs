@@ -522,6 +522,14 @@ fn an_order_is_not_called_expired_while_its_withdrawal_waits_for_the_disk() {
 
 /// Three rovers each have 25 orders carried, and are then away until the last run of those is long past.
 fn fates_after_75_receipts(commits: bool, to: impl Fn(StationId) -> StationId) -> Vec<OrderFate> {
+    fates_so_many_runs_after_75_receipts(2, commits, to)
+}
+
+fn fates_so_many_runs_after_75_receipts(
+    runs: usize,
+    commits: bool,
+    to: impl Fn(StationId) -> StationId,
+) -> Vec<OrderFate> {
     let mut sim = fleet(40, "census orders");
     for (id, index) in (0..3).flat_map(|id| (0..25).map(move |index| (id, index))) {
         let sent = Order {
@@ -540,7 +548,7 @@ fn fates_after_75_receipts(commits: bool, to: impl Fn(StationId) -> StationId) -
     }
     (0..4).for_each(|_| _ = play(&mut sim));
     (0..3).for_each(|id| sim.restart(id).unwrap());
-    (0..2).for_each(|_| _ = play(&mut sim));
+    (0..runs).for_each(|_| _ = play(&mut sim));
     Vec::from_iter((0..75).filter_map(|it| fate(&sim, it / 25, &(it % 25).to_string())))
 }
 
@@ -560,6 +568,19 @@ fn an_order_whose_receipt_had_no_room_is_not_called_expired() {
         (fates.iter().filter(is_delivered).count(), unknown),
         (63, 12)
     );
+}
+
+#[test]
+fn a_sender_that_has_missed_a_receipt_asks_for_it_again() {
+    for commits in [true, false] {
+        let fates = fates_so_many_runs_after_75_receipts(12, commits, |index| 10 + index);
+        assert!(
+            fates
+                .iter()
+                .all(|it| matches!(it, OrderFate::Delivered { .. })),
+            "{fates:?}"
+        );
+    }
 }
 
 #[test]

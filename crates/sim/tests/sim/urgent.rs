@@ -215,3 +215,39 @@ fn twenty_in_a_camp_far_out_on_a_long_fence_are_heard_within_two_runs() {
     let [first, last] = [(); 2].map(|()| sim.play_run(&mut ()));
     assert_eq!(heard(&sim, 799, first..last + 1).len(), 20);
 }
+
+#[test]
+fn one_that_has_arrived_with_no_quorum_is_called_neither_withdrawn_nor_expired() {
+    for is_withdrawn in [false, true] {
+        let mut scenario = canyon(12, 4_000.0, 12);
+        let mut sim = start(&mut scenario);
+        play(&mut sim);
+        let off = break_fence(&mut sim, &scenario);
+        let run = sim.play_run(&mut ()) + 1;
+        let (to, last_run) = (Some(1), Some(run).filter(|_| !is_withdrawn));
+        sim.order(
+            0,
+            Order {
+                to,
+                last_run,
+                ..urgent(40)
+            },
+        )
+        .unwrap();
+        (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+        assert_eq!(heard(&sim, 1, run..run + 1), [0].into());
+        if is_withdrawn {
+            sim[0].call(|node, _| node.withdraw(urgent(0).id));
+        }
+        off.iter().for_each(|&id| sim.restart(id).unwrap());
+        for _ in 0..8 {
+            sim.play_run(&mut ());
+            let told = fate(&sim, 0, "help");
+            assert!(!matches!(
+                told,
+                Some(OrderFate::Withdrawn | OrderFate::Expired)
+            ));
+        }
+        assert_eq!(fate(&sim, 0, "help"), delivered(run, 0));
+    }
+}

@@ -389,3 +389,21 @@ fn the_delivery_of_an_order_that_was_withdrawn_ends_after_a_lost_log() {
     assert_eq!(report.unwrap().status, OrderStatus::Withdrawn);
     assert!(texts(&site, 1).is_empty());
 }
+
+#[test]
+fn an_urgent_order_with_a_noted_key_is_new_to_a_rover_that_has_forgotten_it() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let help = NewOrder {
+        urgent: true,
+        ..NewOrder::new("help", None)
+    };
+    for last_run in [2, 7] {
+        let client = site.client(0).with_notes(Some(site.path("notes")));
+        client.offer_order(&mut help.clone()).unwrap();
+        site.play_through(last_run);
+        site.stop(0);
+        site.folder(0).wipe().unwrap();
+        site.start_stations([0]);
+    }
+    assert_eq!(texts(&site, 1), ["help", "help"]);
+}

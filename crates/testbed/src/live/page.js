@@ -124,7 +124,7 @@ function showClock({ run, slot, ns, phases, air_seconds, ended, runs }) {
   byId("ended").textContent = `The cluster has ended. ${runs.length ? "This is its last whole run." : "It played no whole run."}`;
   byId("clock").textContent =
     `Slot ${number(slot)} of ${number(slots)}, at ${(ns / 1e9).toFixed(2)} s. A run has ${air_seconds.toFixed(2)} s of air ` +
-    `on the ${fleet.schedule} schedule. A quorum is ${fleet.quorum} of the ${fleet.rovers} rovers.`;
+    `on the ${fleet.schedule} schedule. A quorum is ${fleet.quorum} of the ${fleet.voters} ${fleet.has_fence ? "stations of the fence" : "rovers"}.`;
 }
 
 function showMesh({ stations, cuts, runs, areas, fence, unheard }) {
@@ -153,7 +153,7 @@ function showMesh({ stations, cuts, runs, areas, fence, unheard }) {
     ...entries,
     ...Object.entries(rings).flatMap(([className, [ids, label]]) => entry(ids.length, label, { className })),
     ...entry(shapes.aperture.length, "apertures open", { className: "aperture" }),
-    ...entry(fence?.unserved.length, "stretches unserved", { className: "unserved" }),
+    ...entry(fence?.unserved.length, fence?.unserved.length === 1 ? "stretch unserved" : "stretches unserved", { className: "unserved" }),
   );
   const ringed = Object.fromEntries(Object.entries(rings).map(([kind, [ids]]) => [kind, ids]));
   overlay(shapes, { ...ringed, chosen: [chosen] });

@@ -91,6 +91,7 @@ impl Watcher {
         json!({
             "rovers": fleet.rovers(),
             "quorum": fleet.quorum(),
+            "voters": fleet.link().voters().count(),
             "schedule": fleet.class().schedule,
             "has_fence": fleet.fence().is_some(),
             "roles": fleet.roles()[..scenario.stations.len()],

@@ -53,7 +53,7 @@ pub(crate) struct Outbox {
     holders: Vec<(OrderId, Holders)>,
     /// The latest orders for this rover alone. A sender that has lost its disk may withdraw one.
     received: VecDeque<Receipt>,
-    /// The last run that spread each open urgent order.
+    /// The last run that spread each urgent order that is not known to have arrived.
     heard: Vec<(OrderId, Run)>,
     /// The open orders that came with no date during a recovery. Each may be the repeat of one that was withdrawn.
     undated: Vec<OrderId>,
@@ -442,16 +442,18 @@ impl Outbox {
                 self.heard.retain(|it| it.0 != letter.id);
                 self.heard.push((letter.id, run));
             }
-            if let Some(carried) = carried.filter(|_| is_own && decision.is_some()) {
-                self.owe(
-                    run + 1,
-                    Receipt {
-                        from,
-                        content,
-                        run: carried,
-                        is_for_all: false,
-                    },
-                );
+            let receipt = |run| Receipt {
+                from,
+                content,
+                run,
+                is_for_all: false,
+            };
+            match carried.filter(|_| decision.is_some()) {
+                _ if !is_own => {}
+                Some(carried) => self.owe(run + 1, receipt(carried)),
+                // No commit has carried it. Its sender must not call it expired or withdrawn, and otherwise repeats it.
+                None if letter.last_run().is_some() => self.owe(run + 1, receipt(run)),
+                None => self.note_received(receipt(run)),
             }
         }
         received
@@ -459,6 +461,10 @@ impl Outbox {
 
     fn owe(&mut self, since: Run, receipt: Receipt) {
         self.owed.add(since, receipt);
+        self.note_received(receipt);
+    }
+
+    fn note_received(&mut self, receipt: Receipt) {
         if !receipt.is_for_all && self.received.iter().all(|it| it.content != receipt.content) {
             self.received.push_back(receipt);
             (self.received).drain(..self.received.len().saturating_sub(MAX_WAITING));
@@ -511,10 +517,17 @@ impl Outbox {
         self.give_up(sender.fleet, next_run, |it| {
             it.may_have_been_withdrawn(sender, &undated)
         });
-        self.end(OrderFate::Unknown, |it| {
-            // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
+        // No run can carry it any more, and the snapshot may have forgotten its receipt unseen.
+        let may_have_missed_receipt = |it: &Open| {
             it.letter.is_past(next_run) && before.max(it.carried).max(Some(it.taken)) <= forgotten
-        });
+        };
+        // An addressee that holds an order answers its withdrawal with the receipt.
+        let missed = self
+            .open
+            .iter()
+            .filter(|it| may_have_missed_receipt(it) && it.letter.to.is_some());
+        (self.log.unannounced).extend(missed.map(|it| it.letter.content()));
+        self.end(OrderFate::Unknown, may_have_missed_receipt);
         self.owed.settle(id, proposal, snapshot);
         for &receipt in &self.received {
             let mut dispatches = snapshot.dispatches_of(receipt.from, receipt.content);
@@ -676,7 +689,8 @@ impl Outbox {
     /// Withdraws an order that is told as open, though the run under way may have ended it.
     pub fn withdraw(&mut self, id: OrderId, next_run: Option<Run>, lineage: &mut Lineage) {
         if let Some(it) = self.open.iter().find(|it| it.letter.id == id) {
-            let may_have_gone = it.carried.is_some() || self.taken_before.contains(&id);
+            let may_have_gone =
+                it.carried.or(self.heard(id)).is_some() || self.taken_before.contains(&id);
             if may_have_gone || next_run != Some(it.taken) {
                 self.log.withdrawals.add(&it.letter, may_have_gone);
             }
@@ -741,7 +755,13 @@ impl Outbox {
         self.taken_before.retain(|&id| is_open(id));
         self.undated.retain(|&id| is_open(id));
         self.holders.retain(|it| is_open(it.0));
-        self.heard.retain(|it| is_open(it.0));
+        let has_no_receipt = |id| {
+            self.ended
+                .iter()
+                .any(|it| it.id == id && !it.is_delivered())
+        };
+        self.heard
+            .retain(|it| is_open(it.0) || has_no_receipt(it.0));
     }
 
     /// Changes the fate of orders that are no longer offered.

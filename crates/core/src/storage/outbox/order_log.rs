@@ -14,7 +14,8 @@ use crate::{Decision, Fleet, LEARNABLE_RUNS, Record, Run, RunCount, Store, Store
 /// The value of [`Record::OrderLog`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct OrderLog {
-    /// The withdrawals that an earlier release has confirmed, and that no run is known to have committed.
+    /// Withdrawals that take only spare room, since no fate waits for them. An earlier release has confirmed them with
+    /// no run, or they ask an addressee for its receipt again.
     pub unannounced: Vec<Content>,
     /// No withdrawn order that the outbox has forgotten was given for a later run.
     pub forgotten: Option<Run>,
