@@ -12,6 +12,8 @@ Each record is saved with the identity and with the store, and a start mends eit
 
 The history notes each gap that a rover could not fill. The alarm and the export name those rovers, until a restore has filled it.
 
+An independent test of backups found a hole in the first form: a new history that was backed up while it caught up passed for a copy. A rover now waits for a later backup whenever a gateway has been behind.
+
 **Not chosen.** Always keeping 4 MiB needs no word from base camp. But a new gateway gets old records before new ones, and at 128 bytes a run that would hold the new ones up for months. Refusing records when the room is full would stop the field work for a fault at base camp.
 
 **Cost.** A record is written twice. A nonce has 24 bits. Whoever holds a rover learns when base camp made its backup. With no backups, a rover keeps up to 4 MiB in memory.

@@ -479,9 +479,6 @@ impl Reporter {
         if let Some((_, until)) = self.copies.due.take_if(|it| Some(it.0) <= backed_up) {
             self.copies.made = until;
         }
-        if self.copies.due.is_none() && self.copies.made < self.delivered_until() {
-            self.copies.due = Some((heard.run, self.delivered_until()));
-        }
         if is_behind {
             let start = self.batch.start.saturating_sub(self.step);
             (self.batch, self.step) = (start..start, 4 * self.step.min(UNCOPIED_RECORDS));
@@ -489,6 +486,12 @@ impl Reporter {
             (self.batch, self.step) = (self.batch.end..self.batch.end, 1);
         }
         self.is_begun &= !self.batch.is_empty();
+        // A gateway that is behind may make a backup before it has them again.
+        self.copies.due.take_if(|_| is_behind);
+        let have_all = !is_behind && self.batch.start == self.delivered;
+        if have_all && self.copies.due.is_none() && self.copies.made < self.delivered_until() {
+            self.copies.due = Some((heard.run, self.delivered_until()));
+        }
         self.forget()
     }
 
@@ -579,15 +582,18 @@ fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_c
     let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
     let mut rover = Reporter::new(0, [0; 32], vec![], Progress::default());
     rover.is_camp = true;
-    let (mut assembler, mut runs) = (Assembler::default(), 0..);
-    let mut play = |rover: &mut Reporter, backed_up: fn(Run) -> Option<Run>| {
+    let (assembler, mut runs) = (core::cell::RefCell::new(Assembler::default()), 0..);
+    let mut play = |rover: &mut Reporter, backed_up: &dyn Fn(Run) -> Option<Run>| {
         let (run, offer) = (
             runs.next().unwrap(),
             rover.offer(&fleet, &key.public(), Condition::default()),
         );
         let heard = Heard::new((0, run), offer.unwrap(), [].into_iter());
         rover.hear(&fleet, &heard);
-        let answer = assembler.take(&key.open(&heard.reports[0]).unwrap()).answer;
+        let answer = assembler
+            .borrow_mut()
+            .take(&key.open(&heard.reports[0]).unwrap())
+            .answer;
         rover.acknowledge(Acknowledgement::after_backup(
             &key,
             (run, 0),
@@ -604,14 +610,18 @@ fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_c
             rover.add(rover.admit(format!("{key}"), vec![], 0).unwrap().unwrap());
         }
         while rover.waiting().0 > 0 {
-            play(&mut rover, |_| Some(0));
+            play(&mut rover, &|_| Some(0));
         }
         assert_eq!(
             (rover.fate("0").0, rover.needs_backup()),
             (RecordFate::Delivered, needs_backup)
         );
     }
-    (0..4).for_each(|_| play(&mut rover, Some));
+    // A new history is backed up before it has any of them.
+    let (lost_in, whole) = (rover.sent.back().unwrap().0, assembler.take());
+    (0..100).for_each(|_| play(&mut rover, &|_| Some(lost_in + 1)));
+    assert!(*assembler.borrow() == whole && rover.records.len() == 8_200);
+    (0..4).for_each(|_| play(&mut rover, &Some));
     assert_eq!(
         (rover.records.len(), rover.needs_backup()),
         (KEPT_RECORDS, false)

@@ -126,6 +126,12 @@ impl Dispatch {
         self.stage == Stage::Withdrawn
     }
 
+    /// Whether it is older than an order that has been `urgent_since` some run. It is then of an earlier one with the
+    /// same content, and must not stop a new call for help.
+    pub fn is_before(&self, urgent_since: Option<Run>) -> bool {
+        Some(self.run) < urgent_since
+    }
+
     /// Orders that share this arrive together, so one receipt will do for them all.
     fn trip(&self) -> (StationId, Option<StationId>, Run) {
         (self.from, self.to, self.run)
@@ -269,7 +275,7 @@ impl Snapshot {
         carried: Option<Run>,
     ) -> bool {
         self.dispatches(from).any(|it| {
-            let is_it = it.content == letter.content();
+            let is_it = it.content == letter.content() && !it.is_before(letter.urgent_since());
             let went_along = (it.to, Some(it.run)) == (letter.to, carried);
             match &it.stage {
                 Stage::Withdrawn => is_it,
@@ -303,12 +309,15 @@ impl Snapshot {
     /// Whether its run may carry this `letter`. Only an order to all is repeated while it has a dispatch.
     pub(super) fn admits(&self, from: StationId, letter: &Letter) -> bool {
         (self.dispatches_of(from, letter.content()))
-            .all(|it| matches!(it.stage, Stage::Counting(_)))
+            .all(|it| matches!(it.stage, Stage::Counting(_)) || it.is_before(letter.urgent_since()))
     }
 
     /// Takes a letter that `run` has carried.
     pub(super) fn dispatch(&mut self, from: StationId, letter: &Letter, run: Run) {
         let content = letter.content();
+        (self.dispatches).retain(|it| {
+            (it.from, it.content) != (from, content) || !it.is_before(letter.urgent_since())
+        });
         match self.place_of(from, content) {
             // A note of this very run has shown that an earlier one delivered it.
             Some(place) if self.dispatches[place].unconfirmed().is_some() => {}
@@ -327,7 +336,12 @@ impl Snapshot {
     pub(super) fn take_note(&mut self, fleet: &Fleet, author: StationId, note: Note, run: Run) {
         match note {
             Note::Withdrawal { content } => {
-                if !(self.dispatches_of(author, content)).any(Dispatch::is_withdrawal) {
+                let is_it = |it: &&mut Dispatch| {
+                    (it.from, it.content) == (author, content) && it.is_withdrawal()
+                };
+                if let Some(earlier) = self.dispatches.iter_mut().find(is_it) {
+                    earlier.run = run;
+                } else {
                     self.dispatches.push(Dispatch {
                         from: author,
                         to: None,

@@ -32,7 +32,6 @@ const PARTS: usize = 1 << SIZE_BITS;
 const LEAST_LEN_WITH_A_LONG_PLACE: usize = 4;
 
 /// Stands for an order's id, addressee and text. A sender with a lost disk may take two orders with one id.
-/// An urgent order's also has its `given`, so that no receipt or withdrawal of an earlier one can stop it.
 pub(crate) type Content = [u8; 8];
 
 /// An order as it travels, and as a result shows it.
@@ -151,7 +150,7 @@ impl Terms {
 
 impl Letter {
     pub fn content(&self) -> Content {
-        content(self.id, self.to, &self.text, self.urgent_since())
+        (hash(&(self.to, &self.text)) ^ u64::from_le_bytes(self.id.0)).to_le_bytes()
     }
 
     pub fn urgent_since(&self) -> Option<Run> {
@@ -219,16 +218,6 @@ impl Letter {
         }
         order
     }
-}
-
-pub(crate) fn content(
-    id: OrderId,
-    to: Option<StationId>,
-    text: &str,
-    urgent_since: Option<Run>,
-) -> Content {
-    let body = urgent_since.map_or_else(|| hash(&(to, text)), |run| hash(&(to, text, run)));
-    (body ^ u64::from_le_bytes(id.0)).to_le_bytes()
 }
 
 impl Item<'_> {

@@ -343,14 +343,13 @@ impl Outbox {
         let broadcasts = (latest.log.broadcasts.iter())
             .filter(|it| it.lacks_result && !is_open(&it.letter) && is_due(&it.letter, None))
             .map(|it| (run + 1, Item::Letter(&it.letter)));
-        let is_committed = |content| {
-            snapshot
-                .dispatches_of(id, content)
-                .any(Dispatch::is_withdrawal)
-                || self.log.withdrawals.is_committed(content)
+        let is_committed = |order: &Summary| {
+            let mut dispatches = snapshot.dispatches_of(id, order.content);
+            dispatches.any(|it| it.is_withdrawal() && !it.is_before(order.urgent_since()))
+                || self.log.withdrawals.is_committed(order.content)
         };
         let withdrawals = (self.ended.iter())
-            .filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it.content))
+            .filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it))
             .map(|it| {
                 (
                     it.given().min(run),
@@ -359,7 +358,7 @@ impl Outbox {
                     },
                 )
             });
-        let unannounced = self.log.unannounced.iter();
+        let unannounced = latest.log.unannounced.iter();
         let withdrawals =
             withdrawals.chain(unannounced.map(|&content| (run + 1, Note::Withdrawal { content })));
         let notes = withdrawals.chain(self.owed.notes(id, run, named, snapshot));
@@ -465,7 +464,13 @@ impl Outbox {
     }
 
     fn note_received(&mut self, receipt: Receipt) {
-        if !receipt.is_for_all && self.received.iter().all(|it| it.content != receipt.content) {
+        if let Some(known) = self
+            .received
+            .iter_mut()
+            .find(|it| (it.from, it.content) == (receipt.from, receipt.content))
+        {
+            known.run = known.run.max(receipt.run);
+        } else if !receipt.is_for_all {
             self.received.push_back(receipt);
             (self.received).drain(..self.received.len().saturating_sub(MAX_WAITING));
         }
@@ -501,7 +506,7 @@ impl Outbox {
     /// `before` was the last.
     pub fn settle(&mut self, sender: Sender<'_>, proposal: &Proposal, before: Option<Run>) {
         let Sender { id, snapshot, .. } = sender;
-        for dispatch in snapshot.dispatches(id) {
+        for dispatch in self.own_dispatches(id, snapshot) {
             match dispatch.unconfirmed() {
                 Some(unconfirmed) => self.deliver(dispatch, unconfirmed),
                 None if dispatch.is_withdrawal() => {}
@@ -538,6 +543,24 @@ impl Outbox {
         self.log.age(sender.fleet, next_run);
     }
 
+    /// Those of rover `id`, less any that an earlier urgent order with the same key and text has left.
+    fn own_dispatches<'a>(&self, id: StationId, snapshot: &'a Snapshot) -> Vec<&'a Dispatch> {
+        let open = self
+            .open
+            .iter()
+            .filter_map(|it| Some((it.letter.urgent_since()?, it.letter.content())));
+        let ended = self
+            .ended
+            .iter()
+            .filter_map(|it| Some((it.urgent_since()?, it.content)));
+        let since = BTreeMap::from_iter(open.chain(ended).map(|(run, content)| (content, run)));
+        Vec::from_iter(
+            snapshot
+                .dispatches(id)
+                .filter(|it| !it.is_before(since.get(&it.content).copied())),
+        )
+    }
+
     /// Notes that the runs up to this one may have carried its orders unseen. Returns whether that is news.
     pub fn note_doubt(&mut self, run: Option<Run>) -> bool {
         let withdrawals = &mut self.log.withdrawals;
@@ -547,8 +570,9 @@ impl Outbox {
 
     fn settle_withdrawals(&mut self, sender: Sender<'_>) {
         let (fleet, snapshot) = (sender.fleet, sender.snapshot);
-        let withdrawn = snapshot
-            .dispatches(sender.id)
+        let withdrawn = self
+            .own_dispatches(sender.id, snapshot)
+            .into_iter()
             .filter(|it| it.is_withdrawal());
         let withdrawn = Vec::from_iter(withdrawn.map(|it| (it.content, it.run)));
         // An order is still open if a log that is lost withdrew it.

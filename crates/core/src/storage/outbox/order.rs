@@ -4,7 +4,7 @@ use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
 
-use crate::snapshot::orders::{Content, Letter, Moment, content};
+use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::{OrderId, Run, StationId};
 
 /// The most bytes of an urgent order's text.
@@ -123,8 +123,17 @@ pub(super) enum Urgency {
     /// The order ended under an earlier release.
     NotRecorded,
     Plain,
-    /// With the run that its content was made of. A wrong clock can have an order dated anew.
-    Urgent(Run),
+    Urgent,
+}
+
+impl Urgency {
+    fn of(letter: &Letter) -> Self {
+        if letter.is_urgent() {
+            Urgency::Urgent
+        } else {
+            Urgency::Plain
+        }
+    }
 }
 
 /// An order without its text.
@@ -146,21 +155,18 @@ impl Summary {
             content: letter.content(),
             fate,
             span: Some((letter.given, letter.last_run())),
-            urgency: letter
-                .urgent_since()
-                .map_or(Urgency::Plain, Urgency::Urgent),
+            urgency: Urgency::of(letter),
         }
     }
 
     pub fn may_be_of(&self, letter: &Letter) -> bool {
-        let urgent_since = match (self.urgency, letter.is_urgent()) {
-            (Urgency::Urgent(run), true) => Some(run),
-            (Urgency::Plain, false) | (Urgency::NotRecorded, _) => None,
-            _ => return false,
-        };
-        let content = content(letter.id, letter.to, &letter.text, urgent_since);
-        [content, Content::default()].contains(&self.content)
+        [letter.content(), Content::default()].contains(&self.content)
+            && [Urgency::of(letter), Urgency::NotRecorded].contains(&self.urgency)
             && self.span.is_none_or(|it| it.1 == letter.last_run())
+    }
+
+    pub fn urgent_since(&self) -> Option<Run> {
+        (self.urgency == Urgency::Urgent).then(|| self.given())
     }
 
     pub fn is_delivered(&self) -> bool {
