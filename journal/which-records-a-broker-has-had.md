@@ -19,6 +19,8 @@ A first form had the place of the earliest such record, and not a count. A recor
 
 A gateway that is catching up hears a claim before it has the record that proves it. It holds that rover's earlier records until the proof comes, a later record comes, the rover has nothing left to send, or the rover has been silent for 16 windows. It then publishes them. So a place can delay a record, and never skip one.
 
+The records of 0.15.0 first had no links, and an independent test of upgrades saw a second gateway publish them all again. The upgrade now works their chain out from their ids.
+
 **Cost.** Two rows for each record in the history. The promise is "at least once", and docs/gateway.md lists where a repeat is left. The upgrade takes an old mark to cover all before it, so a record that 0.15.0 skipped stays in the export only.
 
 **Tests.** `a_record_is_passed_over_only_on_a_proof_that_the_broker_has_had_it`, `a_gateway_that_catches_up_waits_for_the_proof_only_while_it_can_come`, `test_a_second_gateway_repeats_no_record_after_the_broker_has_forgotten`.

@@ -1,9 +1,9 @@
 //! The rover's clients: a line of words in, and a line of JSON out.
 
-use alloc::string::ToString;
+use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 
-use quiet_mesh_core::{Change, Event, Input, Receipt, Refusal, Run};
+use quiet_mesh_core::{Change, Decision, Event, Input, Receipt, Refusal, Run};
 use serde_json::{Value, json};
 
 use crate::{Error, Nor, Rover};
@@ -22,16 +22,26 @@ const UNDATED: &str = "the rover has lost keys within the last day, and this one
 impl<F: Nor> Rover<F> {
     /// Call it only between runs. An answer names the `key` or the `run` of its line, since a restart
     /// leaves the lines that were waiting unanswered.
-    pub fn answer(&mut self, line: &str) -> Value {
+    pub fn answer(&mut self, line: &str) -> String {
         let words = Vec::from_iter(line.split_ascii_whitespace());
-        let mut answer =
-            (self.obey(&words)).unwrap_or_else(|error| json!({ "error": error.to_string() }));
+        let answer = match words[..] {
+            ["result", run] => match run
+                .parse()
+                .map_err(Error::from)
+                .and_then(|it| self.result(it))
+            {
+                Ok(text) => return text,
+                Err(error) => Err(error),
+            },
+            _ => self.obey(&words),
+        };
+        let mut answer = answer.unwrap_or_else(|error| json!({ "error": error.to_string() }));
         match words[..] {
             ["add", _, key, ..] => answer["key"] = key.into(),
             ["result", run] => answer["run"] = run.parse::<Run>().ok().into(),
             _ => {}
         }
-        answer
+        answer.to_string()
     }
 
     fn obey(&mut self, words: &[&str]) -> Result<Value, Error> {
@@ -45,7 +55,6 @@ impl<F: Nor> Rover<F> {
             ["total", total, season, revision] => {
                 self.total(total.parse()?, season.parse()?, revision.parse()?)
             }
-            ["result", run] => self.result(run.parse()?),
             ["status"] => Ok(json!({ "shut_out": self.is_shut_out, "node": self.node.status() })),
             _ => Err("say `total TOTAL SEASON [REVISION]`, `add AMOUNT KEY [DATE]`, `result RUN` or `status`".into()),
         }
@@ -63,7 +72,7 @@ impl<F: Nor> Rover<F> {
     }
 
     /// It has no `committed` only if the rover never did commit the run, and never will.
-    fn result(&self, run: Run) -> Result<Value, Error> {
+    fn result(&self, run: Run) -> Result<String, Error> {
         let (node, store) = (&self.node, &self.store);
         if !node.is_over(run) || node.is_saving(run) {
             return Err("the rover does not know that run to be over: ask again".into());
@@ -72,7 +81,13 @@ impl<F: Nor> Rover<F> {
         if committed.is_none() && store.may_have_erased(run)? {
             return Err("the rover no longer keeps that run".into());
         }
-        Ok(json!({ "committed": committed.flatten(), "learned": node.learned(run, store)? }))
+        // As values, a large fleet's excluded ids would not fit the heap.
+        let text =
+            |it: Option<Decision>| it.map_or(Ok("null".into()), |it| serde_json::to_string(&it));
+        let (committed, learned) = (text(committed.flatten())?, text(node.learned(run, store)?)?);
+        Ok(format!(
+            r#"{{"committed":{committed},"learned":{learned},"run":{run}}}"#
+        ))
     }
 
     fn submit(&mut self, input: &Input) -> Result<Value, Error> {

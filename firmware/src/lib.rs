@@ -9,6 +9,7 @@ extern crate alloc;
 mod console;
 mod epochs;
 mod forgotten;
+mod packing;
 mod pulse;
 mod rover;
 mod store;

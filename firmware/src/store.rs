@@ -15,6 +15,7 @@ use quiet_mesh_core::{Input, LEARNABLE_RUNS, Outcome, Record, Run, Store, StoreE
 use serde::{Deserialize, Serialize};
 
 use crate::forgotten::Place;
+use crate::packing::{pack, unpack};
 use crate::{Nor, PAGE_LEN, STORE_PAGES};
 
 /// A kind and a number, as in [`Record::key`]. The core has no kind above 127.
@@ -22,9 +23,6 @@ pub(crate) type Key = (u8, u64);
 
 /// The kind of an epoch's papers.
 pub(crate) const PAPERS: u8 = 128;
-
-/// Release 0.10.0 noted only its latest run, and kept the [`LEARNABLE_RUNS`] before that.
-const LATEST: Key = (129, 0);
 
 const KEPT: Key = (130, 0);
 
@@ -43,31 +41,47 @@ pub(crate) const AWAITED: Key = (PROOF.0, 2);
 /// The kind of what follows a value of `MAX_VALUE_SIZE`. Only a snapshot is that long, so it goes by that one's kind.
 const REST: u8 = 133;
 
+/// With these, the fullest log and the largest snapshot, the store still has room for every write.
+const RESULTS_ROOM: usize = 24 << 10;
+const ABORTS_ROOM: usize = 8 << 10;
+
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.
 #[derive(Default, Serialize, Deserialize)]
 struct Kept {
-    results: Vec<Run>,
-    aborts: Vec<Run>,
+    /// Each with the bytes that it takes.
+    results: Vec<(Run, usize)>,
+    aborts: Vec<(Run, usize)>,
     /// No result of this run or a later one has been erased.
     whole_from: Run,
 }
 
 impl Kept {
-    /// Returns the run that must give way.
-    fn add(&mut self, run: Run, has_result: bool) -> Option<Run> {
-        let has_result = has_result || self.results.contains(&run);
-        self.aborts.retain(|&it| it != run);
-        let runs = match has_result {
-            true => &mut self.results,
-            false => &mut self.aborts,
-        };
-        runs.insert(runs.binary_search(&run).err()?, run);
-        let oldest = (runs.len() as Run > LEARNABLE_RUNS + 1).then(|| runs.remove(0))?;
-        if has_result {
-            self.whole_from = self.whole_from.max(oldest + 1);
+    /// Takes a record of `len` bytes. Returns the runs that must give way.
+    fn add(&mut self, run: Run, has_result: bool, len: usize) -> Vec<Run> {
+        let has_result = has_result || self.results.iter().any(|it| it.0 == run);
+        let mut len = len;
+        for runs in [&mut self.results, &mut self.aborts] {
+            runs.retain(|it| {
+                len = if it.0 == run { len.max(it.1) } else { len };
+                it.0 != run
+            });
         }
-        Some(oldest)
+        let (runs, room) = match has_result {
+            true => (&mut self.results, RESULTS_ROOM),
+            false => (&mut self.aborts, ABORTS_ROOM),
+        };
+        runs.insert(runs.partition_point(|it| it.0 < run), (run, len));
+        let mut gone = Vec::new();
+        while runs.len() as Run > LEARNABLE_RUNS + 1
+            || runs.len() > 1 && runs.iter().map(|it| it.1).sum::<usize>() > room
+        {
+            gone.push(runs.remove(0).0);
+        }
+        if let Some(last) = gone.last().filter(|_| has_result) {
+            self.whole_from = self.whole_from.max(last + 1);
+        }
+        gone
     }
 }
 
@@ -124,17 +138,8 @@ impl<F: Nor> FlashStore<F> {
     }
 
     fn kept(&self) -> Result<Kept, StoreError> {
-        if let Some(bytes) = self.read(KEPT)? {
-            return postcard::from_bytes(&bytes).map_err(failed);
-        }
-        let latest = self.read(LATEST)?.and_then(|it| it.try_into().ok());
-        let end = latest.map_or(0, |it| Run::from_le_bytes(it) + 1);
-        let whole_from = end.saturating_sub(LEARNABLE_RUNS + 1);
-        Ok(Kept {
-            results: (whole_from..end).collect(),
-            aborts: Vec::new(),
-            whole_from,
-        })
+        let kept = self.read(KEPT)?.map(|it| postcard::from_bytes(&it));
+        Ok(kept.transpose().map_err(failed)?.unwrap_or_default())
     }
 
     /// An empty value erases its key.
@@ -160,14 +165,29 @@ impl<F: Nor> FlashStore<F> {
 
 impl<F: Nor> Store for FlashStore<F> {
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
-        self.read(record.key())
+        let bytes = self.read(record.key())?;
+        Ok(match record {
+            Record::Outcome(_) | Record::Learned(_) => bytes.map(|it| unpack(&it).unwrap_or(it)),
+            _ => bytes,
+        })
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
         let (mut changes, mut kept) = (BTreeMap::new(), None);
         let mut blocks = BTreeMap::new();
-        for (record, bytes) in write {
-            changes.insert(record.key(), &bytes[..]);
+        let is_of_a_run = |it| matches!(it, Record::Outcome(_) | Record::Learned(_));
+        let packed = Vec::from_iter(
+            write
+                .iter()
+                .map(|it| is_of_a_run(it.0).then(|| pack(&it.1))?),
+        );
+        for ((record, bytes), packed) in write.iter().zip(&packed) {
+            // Only the fates of inputs need these, and each start would leave one for good.
+            if matches!(record, Record::Session(_)) {
+                continue;
+            }
+            let value = packed.as_ref().unwrap_or(bytes);
+            changes.insert(record.key(), &value[..]);
             let is_abort = |it: Outcome| it.decision.is_none();
             let (run, has_result) = match *record {
                 Record::Outcome(run) => (run, !record.decode(bytes).is_ok_and(is_abort)),
@@ -186,7 +206,7 @@ impl<F: Nor> Store for FlashStore<F> {
                 Some(kept) => kept,
                 none => none.insert(self.kept()?),
             };
-            if let Some(run) = kept.add(run, has_result) {
+            for run in kept.add(run, has_result, value.len()) {
                 changes
                     .extend([Record::Outcome, Record::Learned].map(|it| (it(run).key(), &[][..])));
             }

@@ -255,3 +255,45 @@ fn ninety_days_neither_fill_the_store_nor_wear_it_out() {
     println!("at most {most} erasures of a page, and {longest} in one save");
     assert!(most < 10_000);
 }
+
+/// Nearly all of 2,000 rovers are off, the log is full of the longest keys, and the board restarts for every run.
+#[test]
+fn the_longest_records_never_fill_the_store() {
+    for result_len in [100, 3_000] {
+        let image = &blank().0;
+        let mut store = FlashStore::new(image, 0);
+        store.format().unwrap();
+        let key = |place: u64| Record::Key(place.reverse_bits());
+        let outcome = |run| Outcome {
+            run,
+            decision: (run % 3 > 0).then(|| Decision {
+                excluded: (4..2_000).collect(),
+                result: "x".repeat(result_len).into(),
+            }),
+            ..Outcome::default()
+        };
+        for run in 400..3_400 {
+            let saved = Record::Outcome(run).encode(&outcome(run));
+            let mut write = vec![
+                (Record::Input(run), vec![1; 150]),
+                (key(run), vec![1; 11]),
+                (Record::Input(run - 400), vec![]),
+                (key(run - 400), vec![]),
+                (Record::Session(run), vec![1; 45]),
+                (Record::Log, vec![1; 250]),
+            ];
+            store.put(&write).unwrap();
+            write = vec![
+                (Record::Snapshot, vec![1; 28_000]),
+                (Record::Outcome(run), saved.clone()),
+            ];
+            store
+                .put(&write)
+                .unwrap_or_else(|it| panic!("run {run}: {it}"));
+            assert_eq!(store.get(Record::Outcome(run)).unwrap(), Some(saved));
+        }
+        let results = (0..3_400)
+            .filter(|&it| it % 3 > 0 && store.get(Record::Outcome(it)).unwrap().is_some());
+        assert_eq!(results.count(), if result_len == 100 { 33 } else { 7 });
+    }
+}

@@ -10,6 +10,8 @@
 
 A copy of the whole folder still cannot be told from a backup that was taken before a withdrawal. There an urgent order is offered again, and any other is given up with an alarm that lasts a day.
 
+An independent test of upgrades then got `waiting` while the second file could not be written. Now a plain order is refused then. An urgent one goes out, and its sender is told `not-saved` and repeats it. With no key it could not, so that one is acknowledged, beside the alarm for the file.
+
 **Not chosen.** Keeping plain orders on a copy whose last write is recent. A backup from the same period looks the same, and the checks of copied folders show that it brings a withdrawn order back.
 
 **Cost.** Each change of the outbox is written twice. An urgent order that was withdrawn can come back from a copy.

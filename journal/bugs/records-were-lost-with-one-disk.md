@@ -8,7 +8,7 @@
 
 **Fix.** `backup` notes in the history how far it has come, if it wrote to another file system. Each answer carries the age of that, in a byte that the nonce gave up. A rover lets go only of what was delivered before such a backup. It has room for 4 MiB or 16,384 others, and it and the console raise an alarm from half of that. It now goes back for a restored gateway in steps of four times, and not two.
 
-Each record is saved with the identity and with the store, and a start mends either from the other. A third small file has the last place, so the loss of both raises the alarm.
+Each record is saved with the identity and with the store, and a start mends either from the other. The store's copy is in a folder with its owner's name, since an independent test showed that another rover's card passed for it. A third small file has the last place, so the loss of both raises the alarm.
 
 The history notes each gap that a rover could not fill. The alarm and the export name those rovers, until a restore has filled it.
 

@@ -308,6 +308,7 @@ def test_the_camp_and_the_queues_that_0_15_0_wrote_open_whole(site: Camp) -> Non
     url = site.gateway(KEYED)
     assert urgent(site, url) == ["stands"]
     assert publish(site, crew, "new") == ["b", "unpublished", "waiting", "new"]
+    assert json.loads(crew.texts("rover/2/record")[-1])["depth"] == 4
     until(lambda: site.play() and urgent(site, url) == ["stands", "waiting"])
     for key, fate in ("withdrawn", "withdrawn"), ("stands", "delivered"):
         body = {"text": key, "key": key} | ({"urgent": True} if key == "stands" else {"to": 1})

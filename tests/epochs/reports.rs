@@ -146,14 +146,20 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
         .flat_map(|it| it.file_name().into_string().unwrap().parse::<u64>());
     let place = places.max().unwrap() - 1;
     // Each copy is mended from the other, so they can go in turn.
-    let file = |copy| format!("fleet/station-2/{copy}/records/{place}");
-    for copy in ["identity", "state"] {
+    let owned = fs::read_dir(fleet.dir().join("fleet/station-2/state/records")).unwrap();
+    let owner = owned.flatten().next().unwrap().file_name();
+    let copies = [
+        "identity/records",
+        &format!("state/records/{}", owner.display()),
+    ];
+    let file = |copy| format!("fleet/station-2/{copy}/{place}");
+    for copy in copies {
         fs::remove_file(fleet.dir().join(file(copy))).unwrap();
         fleet.restart(2);
         assert!(!fleet.alarms(2).contains("identity/records"));
         wait_until(|| fleet.has(&file(copy)));
     }
-    for copy in ["identity", "state"] {
+    for copy in copies {
         fs::remove_file(fleet.dir().join(file(copy))).unwrap();
     }
     [2, 3].into_iter().for_each(|id| fleet.restart(id));
@@ -170,9 +176,17 @@ fn a_record_outlasts_a_kill_a_lost_store_and_a_change_and_the_camp_key_is_in_no_
 
     fleet.stations.remove(&3);
     fleet.erase("fleet/station-3/state/records");
+    // Another rover's copy is not its own.
+    let cards = [2, 3].map(|id| {
+        fleet
+            .dir()
+            .join(format!("fleet/station-{id}/state/records"))
+    });
+    fs::rename(&cards[0], &cards[1]).unwrap();
     fleet.erase("fleet/station-3/identity/records");
     fleet.start_station(3);
     assert!(fleet.alarms(3).contains("identity/records"));
+    assert_eq!(fate(&fleet, "0"), RecordFate::Unknown);
 
     let key = fs::read(fleet.dir().join("fleet/camp-key")).unwrap();
     let files = std::process::Command::new("tar")

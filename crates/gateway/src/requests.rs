@@ -349,10 +349,13 @@ impl Requests {
             }
             has_waited.extend((waits && !was_unsent).then_some(kind));
             has_moved |= error.is_none() && (was_unsent || request.is_unsent());
-            let is_busy = matches!(&error, Some(Error::Refused(it)) if it.error == "busy");
-            let full_queue = request.queue().filter(|_| is_busy && was_unsent);
+            let got =
+                |name| was_unsent && matches!(&error, Some(Error::Refused(it)) if it.error == name);
+            // A station with only one file for its log offers an urgent order all the same, and takes no other.
+            let goes_out = got("not-saved") && request.queue().is_some_and(|it| it.1);
+            let full_queue = request.queue().filter(|_| got("busy") || got("not-saved"));
             trouble = error.or(trouble);
-            if was_unsent && !request.is_unsent() && request.queue().is_some() {
+            if goes_out || was_unsent && !request.is_unsent() && request.queue().is_some() {
                 passed.retain(|place| {
                     let latest = changed
                         .iter()
@@ -371,8 +374,8 @@ impl Requests {
             let awaits_input = request.is_correction() && request.is_lost();
             let awaits_season = request.total().is_some_and(|it| it.season > status.season);
             if let Some(queue) = full_queue {
-                full.insert(queue);
-                passed.push(place);
+                full.extend((!goes_out).then_some(queue));
+                passed.extend((!goes_out).then_some(place));
             } else if request.is_unsent() && !request.is_over && !awaits_input && !awaits_season {
                 held_up.push(kind);
             }

@@ -88,7 +88,7 @@ fn tell(written: &Path, merged: Merged) -> Result<()> {
     merged.caveat.inspect(|it| eprintln!("warning: {it}"));
     match merged.damage {
         Some(damage) => bail!(
-            "{damage}. All else was taken, and a `restore` from a sound copy mends damaged records"
+            "{damage}. All else was taken. After a `restore`, rovers send such records again if they still keep them"
         ),
         None => Ok(()),
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Record;
 use super::answers::{Answer, Verdict};
 use super::reporter::KEPT_RECORDS;
-use super::sealed::{Batch, ORIGIN, Report};
+use super::sealed::{Batch, ORIGIN, Report, point};
 
 /// Sound symbols fail to give their batch about once in 256 to the power of those to spare.
 const SPARE_SYMBOLS: usize = 8;
@@ -81,6 +81,25 @@ impl Assembler {
             records,
             links,
         }
+    }
+
+    /// The links of the records with these [ids](Record::id), which it gave in this order before links were saved.
+    /// Each follows the last, unless its own points show that a chain began anew there.
+    pub fn links_of(&self, ids: &[[u8; 16]]) -> Vec<Link> {
+        let (mut last, first_known) = (ORIGIN, ids.len().saturating_sub(self.points.len()));
+        Vec::from_iter(ids.iter().enumerate().map(|(nth, &id)| {
+            let others =
+                self.points
+                    .iter()
+                    .copied()
+                    .take(if nth < first_known { 0 } else { usize::MAX });
+            let mut afters = [last, ORIGIN].into_iter().chain(others);
+            let after = afters
+                .find(|&it| self.points.contains(&point(it, id)))
+                .unwrap_or(last);
+            last = point(after, id);
+            Link { after, point: last }
+        }))
     }
 
     fn has(&self, point: u64) -> bool {

@@ -618,12 +618,46 @@ fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_c
         );
     }
     // A new history is backed up before it has any of them.
-    let (lost_in, whole) = (rover.sent.back().unwrap().0, assembler.take());
+    let lost_in = rover.sent.back().unwrap().0;
+    assembler.take();
     (0..100).for_each(|_| play(&mut rover, &|_| Some(lost_in + 1)));
-    assert!(*assembler.borrow() == whole && rover.records.len() == 8_200);
+    assert_eq!((rover.batch.start, rover.records.len()), (8_200, 8_200));
     (0..4).for_each(|_| play(&mut rover, &Some));
     assert_eq!(
         (rover.records.len(), rover.needs_backup()),
         (KEPT_RECORDS, false)
+    );
+}
+
+/// An answer is hidden, but only the station that sends it checks its signature.
+#[test]
+#[should_panic(expected = "a forged answer was believed")]
+fn known_issue_a_stolen_rover_cannot_have_a_record_called_delivered() {
+    use super::{Assembler, CampKey};
+    let [key, thief] = [1, 2].map(|it| CampKey::from_bytes(&[it; 32]).unwrap());
+    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
+    class.reports = 16;
+    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+    let [mut rover, mut mimic] =
+        [0, 1].map(|it| Reporter::new(1, [it; 32], vec![], Progress::default()));
+    rover.add(rover.admit("k".into(), vec![], 0).unwrap().unwrap());
+    let sealed = mimic
+        .offer(&fleet, &thief.public(), Condition::default())
+        .unwrap()
+        .sealed;
+    let answer = Assembler::default()
+        .take(&thief.open(&sealed).unwrap())
+        .answer;
+    for run in 1..20 {
+        let offer = rover
+            .offer(&fleet, &key.public(), Condition::default())
+            .unwrap();
+        let forged = Acknowledgement::new(&thief, (run - 1, 0), [answer]).pack(&fleet, 7);
+        let rows = [offer.row.clone(), [&[ANSWERS], &forged[..]].concat()];
+        rover.hear(&fleet, &Heard::new((0, run), offer, rows.into_iter()));
+    }
+    assert!(
+        rover.fate("k").0 == RecordFate::Waiting,
+        "a forged answer was believed"
     );
 }

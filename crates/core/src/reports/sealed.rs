@@ -80,8 +80,12 @@ impl Secret {
 impl Record {
     /// Its point, if it follows the point `after`.
     pub(super) fn point(&self, after: u64) -> u64 {
-        u64::from_le_bytes(hash(&(after, self.id())).as_chunks().0[0]) >> 16
+        point(after, self.id())
     }
+}
+
+pub(super) fn point(after: u64, id: [u8; 16]) -> u64 {
+    u64::from_le_bytes(hash(&(after, id)).as_chunks().0[0]) >> 16
 }
 
 impl Batch {

@@ -30,7 +30,8 @@ impl Decision {
     /// Whether it can be read back from the deepest place that holds one, which is among the
     /// learned results in a page of reports. JSON's parser limits nesting.
     pub(crate) fn is_storable(&self) -> bool {
-        let nested = serde_json::to_vec(&[[[self]]]).expect("plain data");
+        // As values, a large fleet's excluded ids would not fit a microcontroller's heap.
+        let nested = serde_json::to_vec(&[[[[&self.result]]]]).expect("plain data");
         serde_json::from_slice::<Value>(&nested).is_ok()
     }
 }

@@ -194,6 +194,7 @@ impl History {
                         .execute_batch(&format!("PRAGMA user_version = {VERSION}; {lacking}"))?;
                     // The archive may have messages that came in an abort, which a merge has replaced.
                     history.remove_note(CURSOR)?;
+                    history.link_old_records()?;
                     history.fill_camp_tables()
                 })?;
                 history.version = VERSION;

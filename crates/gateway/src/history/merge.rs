@@ -197,6 +197,24 @@ impl History {
                 flaws.rows()
             ))
         })?;
+        let lacking = format!(
+            "SELECT station, min(run) FROM source.records WHERE rowid IN ({}) AND (station, id) NOT IN
+                 (SELECT station, id FROM main.records) GROUP BY station",
+            flaws.rows()
+        );
+        let damaged = Flaws {
+            records: into.damaged_records()?,
+            ..own
+        };
+        let damaged = format!(
+            "SELECT station, min(run) FROM main.records WHERE rowid IN ({}) GROUP BY station",
+            damaged.rows()
+        );
+        for sql in [lacking, damaged].iter().filter(|_| self.version >= 2) {
+            for (station, run) in into.all(sql, |it| Ok((it.get(0)?, it.get(1)?)))? {
+                into.write(|| into.ask_again(station, run))?;
+            }
+        }
         if let Some(run) = self
             .backed_up()?
             .filter(|_| flaws.records.is_empty())
@@ -293,7 +311,7 @@ impl History {
             ))?;
             if self.version >= 2 {
                 prepare(into)?;
-                // Records from before version 3 have no links, so only an assembler knows that it has them.
+                // An assembler has the points by which the records from before version 3 get their links.
                 // A record that was sent again keeps the run in which it first came, and so its turn.
                 into.database.execute_batch(&format!(
                     "INSERT OR IGNORE INTO main.windows SELECT * FROM source.windows;
@@ -311,6 +329,9 @@ impl History {
                      INSERT OR IGNORE INTO main.gaps SELECT * FROM source.gaps;
                      INSERT OR IGNORE INTO main.published SELECT * FROM source.published;",
                 )?;
+            }
+            if self.version == 2 {
+                into.link_old_records()?;
             }
             (self.roster()?.iter()).try_for_each(|it| into.add_station(it.0, &it.1))?;
             (self.messages()?.iter()).try_for_each(|it| into.add_message(it))?;

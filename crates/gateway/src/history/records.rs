@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use quiet_mesh_client::{Run, StationId, Timestamp};
-use quiet_mesh_core::reports::{self, Link};
+use quiet_mesh_core::reports::{self, Assembler, Link};
 use rusqlite::{Row, params};
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,7 @@ pub(crate) struct Claim {
     pub station: StationId,
     pub id: String,
     pub place: u64,
-    /// Records that came before version 3 have none.
+    /// Earlier releases gave none.
     pub point: Option<u64>,
     pub depth: u64,
 }
@@ -102,13 +102,49 @@ impl History {
     ) -> Result<()> {
         let id = id_of(record);
         let values = params![station, id, run, record.place, record.key, record.data];
-        self.execute(
-            "INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?, ?, ?)",
-            values,
-        )?;
+        // A sound copy takes the place of a damaged one.
+        let sql = "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?)
+            ON CONFLICT DO UPDATE SET key = excluded.key, data = excluded.data WHERE (key, data) != (excluded.key, excluded.data)";
+        self.execute(sql, values)?;
+        self.add_link(station, &id, link)
+    }
+
+    fn add_link(&self, station: StationId, id: &str, link: Link) -> Result<()> {
         let values = params![station, link.point, link.after, id];
         self.execute("INSERT OR IGNORE INTO links VALUES (?, ?, ?, ?)", values)
             .map(drop)
+    }
+
+    /// Gives links to the records that came before version 3.
+    pub(super) fn link_old_records(&self) -> Result<()> {
+        let sql = "SELECT DISTINCT station FROM main.records WHERE NOT EXISTS
+            (SELECT 1 FROM main.links WHERE station = records.station AND id = records.id)";
+        for station in self.all(sql, |it| Ok(it.get::<_, StationId>(0)?))? {
+            let sql = format!(
+                "SELECT id FROM main.records WHERE station = {station} ORDER BY run, place"
+            );
+            let ids = self.all(&sql, |it| Ok(it.get::<_, String>(0)?))?;
+            let hashes = ids
+                .iter()
+                .map(|it| u128::from_str_radix(it, 16).unwrap_or(0).to_be_bytes());
+            let sql = "SELECT state FROM main.assemblers WHERE station = ?";
+            let state: Option<Vec<u8>> = self.first(sql, [station], |it| Ok(it.get(0)?))?;
+            let assembler: Assembler = state
+                .and_then(|it| postcard::from_bytes(&it).ok())
+                .unwrap_or_default();
+            for (id, link) in ids.iter().zip(assembler.links_of(&Vec::from_iter(hashes))) {
+                self.add_link(station, id, link)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a rover send again what it keeps of its records from the one that came in `run` on.
+    pub(super) fn ask_again(&self, station: StationId, run: Run) -> Result<()> {
+        self.execute("DELETE FROM main.assemblers WHERE station = ?", [station])?;
+        let sql = "DELETE FROM main.links WHERE station = ?1 AND id NOT IN
+            (SELECT id FROM main.records WHERE station = ?1 AND run < ?2)";
+        self.execute(sql, params![station, run]).map(drop)
     }
 
     /// The id of the record at a `point` of a rover's chain, and the point before that.
@@ -242,15 +278,18 @@ impl History {
         let sql = "SELECT point, after FROM links WHERE station = ? AND id = ?";
         let link = self.first(sql, params![station, id], |it| Ok((it.get(0)?, it.get(1)?)))?;
         let (point, after): (Option<u64>, Option<u64>) = link.unzip();
-        let before = after
+        let (mut depth, mut before) = (0, after);
+        // A claim that an earlier release has left names only its own record.
+        while let Some((id, earlier)) = before
             .map(|it| self.link(station, it))
             .transpose()?
-            .flatten();
-        let before = before
-            .map(|it| self.claim_of(broker, station, &it.0))
-            .transpose()?
-            .flatten();
-        let depth = before.map_or(0, |it| if it.point == after { it.depth + 1 } else { 1 });
+            .flatten()
+            && let Some(claim) = self.claim_of(broker, station, &id)?
+        {
+            let is_on_chain = claim.point == before;
+            depth += 1 + if is_on_chain { claim.depth } else { 0 };
+            before = (!is_on_chain).then_some(earlier);
+        }
         Ok(Claim {
             station,
             id,

@@ -141,6 +141,7 @@ fn a_backup_into_a_file_with_one_wrong_bit_fails_and_leaves_that_as_it_is() -> R
         let disk = Disk::new();
         let (history, backup) = (disk.history("history")?, disk.path("backup"));
         history.put("a", 1, [0, 1])?;
+        history.put("b", 2, [1, 2])?;
         history.commit(0, NOON, 7777, json!([]))?;
         history.back_up(&backup)?;
         assert!(history.back_up(&backup)?.damage.is_none());
@@ -150,7 +151,10 @@ fn a_backup_into_a_file_with_one_wrong_bit_fails_and_leaves_that_as_it_is() -> R
         assert!(format!("{error:#}").contains("is damaged") && fs::read(&backup)? == before);
         let restored = History::open(&backup)?.restore(&disk.path("new"), disk.0.path())?;
         assert!(restored.damage.is_some() && restored.runs == 1);
-        assert!(disk.history("new")?.damaged_records()?.is_empty());
+        let new = disk.history("new")?;
+        assert!(new.damaged_records()?.is_empty());
+        // With a later record's link, it would tell the rover that it has all.
+        assert_eq!(new.link(1, 2)?.is_some(), text == "7777");
     }
     Ok(())
 }

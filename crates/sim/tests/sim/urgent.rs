@@ -248,6 +248,9 @@ fn one_that_has_arrived_with_no_quorum_is_called_neither_withdrawn_nor_expired()
                 Some(OrderFate::Withdrawn | OrderFate::Expired)
             ));
         }
-        assert_eq!(fate(&sim, 0, "help"), delivered(run, 0));
+        assert_eq!(
+            fate(&sim, 0, "help"),
+            delivered(run + Run::from(is_withdrawn), 0)
+        );
     }
 }

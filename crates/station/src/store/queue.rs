@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Folder;
+use crate::fleet::Identity;
 use crate::folder::{create_private_folder, replace_file, sync};
 
 const PROGRESS: &str = "progress";
@@ -36,9 +37,15 @@ pub(crate) struct Found {
 }
 
 impl Queue {
-    pub fn of(folder: &Folder) -> Queue {
+    pub fn of(folder: &Folder, identity: &Identity) -> Queue {
+        // The store's card may have been another rover's, or that of earlier hardware.
+        let (id, fleet) = (identity.id(), &identity.fleet);
+        let owner = format!("{}-{id}-{}", identity.fleet_id(), fleet.joined(id));
         Queue {
-            copies: [folder.identity(), folder.path().join("state")].map(|it| it.join("records")),
+            copies: [
+                folder.identity().join("records"),
+                folder.path().join("state/records").join(owner),
+            ],
             last_place: folder.identity().join("last-record"),
         }
     }
@@ -118,7 +125,10 @@ impl Queue {
 
 fn write_synced(file: &Path, queued: &Queued) -> io::Result<()> {
     let folder = file.with_file_name("");
-    create_private_folder(&folder)?;
+    if !folder.is_dir() {
+        create_private_folder(&folder)?;
+        sync(&folder.join("../.."))?;
+    }
     sync(&folder.join(".."))?;
     replace_file(file, &checked(queued))
 }

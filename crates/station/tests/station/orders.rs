@@ -357,7 +357,7 @@ fn an_inbox_has_the_orders_that_wait_for_a_full_disk() {
 }
 
 #[test]
-fn a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it() {
+fn an_order_or_a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it() {
     let mut site = Site::start(&with_orders(rovers(4)));
     let order = site.client(0).order(&NewOrder::new("ford", Some(1)));
     let (id, log) = (order.unwrap().id, site.file(0, "identity/own-entry"));
@@ -366,8 +366,19 @@ fn a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it() {
     std::fs::create_dir_all(log.join("in the way")).unwrap();
     site.start_stations([0]);
     assert_eq!(problem(site.client(0).withdraw(id)), "not-saved");
+    let plain = NewOrder::new("rim", Some(1));
+    let help = NewOrder {
+        urgent: true,
+        ..NewOrder::new("help", Some(1))
+    };
+    assert_eq!(
+        [&plain, &help].map(|it| problem(site.client(0).order(it))),
+        ["not-saved"; 2]
+    );
+    site.play_through(3);
+    assert_eq!(texts(&site, 1), ["help"]);
     std::fs::remove_dir_all(log).unwrap();
-    wait_until(|| site.client(0).withdraw(id).is_ok());
+    wait_until(|| site.client(0).withdraw(id).is_ok() && site.client(0).order(&plain).is_ok());
 }
 
 #[test]

@@ -34,6 +34,9 @@ const MAX_ENDED: usize = 4096;
 /// For so long, a request may be repeated with nothing but its key.
 const DAY_NS: u64 = 86_400 * 1_000_000_000;
 
+/// A microcontroller only answers for the orders that it gets, and has no room for the code that sends any.
+const SENDS: bool = !crate::basics::IS_SMALL;
+
 /// Once so many orders wait for single rovers, each rover has room for only a few. So the outbox is bounded,
 /// and rovers that never answer cannot take the room of the others.
 const CROWDED: usize = 4 * MAX_WAITING;
@@ -113,7 +116,8 @@ impl Outbox {
     pub fn load(store: &dyn Store, lineage: &mut Lineage) -> Result<Self, StoreError> {
         let mut outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
         outbox.log = OrderLog::load(store)?;
-        for marked in order_log::take_marks(lineage, &mut outbox.log.forgotten) {
+        let marks = SENDS.then(|| order_log::take_marks(lineage, &mut outbox.log.forgotten));
+        for marked in marks.into_iter().flatten() {
             outbox.open.retain(|it| it.letter.id != marked.id);
             if outbox.find(marked.id).is_none() {
                 outbox.remember(marked);
@@ -320,6 +324,10 @@ impl Outbox {
             snapshot,
             ..
         } = sender;
+        if !SENDS {
+            let notes = self.owed.notes(id, run, named, snapshot);
+            return Bundle::fill(fleet, notes.map(|(since, note)| (since, Item::Note(note))));
+        }
         let still_open = BTreeSet::from_iter(latest.open.iter().map(|it| it.letter.id));
         let is_open = |letter: &Letter| still_open.contains(&letter.id);
         let is_due = |letter: &Letter, carried| {
@@ -506,6 +514,21 @@ impl Outbox {
     /// `before` was the last.
     pub fn settle(&mut self, sender: Sender<'_>, proposal: &Proposal, before: Option<Run>) {
         let Sender { id, snapshot, .. } = sender;
+        let next_run = count(snapshot.run());
+        if SENDS {
+            self.settle_own(sender, before);
+        }
+        self.owed.settle(id, proposal, snapshot);
+        for &receipt in &self.received {
+            let mut dispatches = snapshot.dispatches_of(receipt.from, receipt.content);
+            if dispatches.any(|it| it.is_withdrawal() && Some(it.run) > before) {
+                self.owed.add(next_run, receipt);
+            }
+        }
+    }
+
+    fn settle_own(&mut self, sender: Sender<'_>, before: Option<Run>) {
+        let Sender { id, snapshot, .. } = sender;
         for dispatch in self.own_dispatches(id, snapshot) {
             match dispatch.unconfirmed() {
                 Some(unconfirmed) => self.deliver(dispatch, unconfirmed),
@@ -533,13 +556,6 @@ impl Outbox {
             .filter(|it| may_have_missed_receipt(it) && it.letter.to.is_some());
         (self.log.unannounced).extend(missed.map(|it| it.letter.content()));
         self.end(OrderFate::Unknown, may_have_missed_receipt);
-        self.owed.settle(id, proposal, snapshot);
-        for &receipt in &self.received {
-            let mut dispatches = snapshot.dispatches_of(receipt.from, receipt.content);
-            if dispatches.any(|it| it.is_withdrawal() && Some(it.run) > before) {
-                self.owed.add(next_run, receipt);
-            }
-        }
         self.log.age(sender.fleet, next_run);
     }
 
@@ -652,6 +668,9 @@ impl Outbox {
         committed: Option<Run>,
         in_doubt: Option<Run>,
     ) {
+        if !SENDS {
+            return;
+        }
         let is_over = |it: &Open| {
             let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
             let is_awaited = |run| {
@@ -673,6 +692,9 @@ impl Outbox {
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
     /// have offered its orders from run `due` on.
     pub fn go_back(&mut self, next_run: Run, due: Run, lineage: &mut Lineage) {
+        if !SENDS {
+            return;
+        }
         let earlier = self.moments().filter(|it| it.run == next_run).max();
         for Open { letter, taken, .. } in &mut self.open {
             *taken = due.min(*taken);
@@ -696,6 +718,9 @@ impl Outbox {
 
     /// Until `run` is over, has every fate told as it was `before` that run's outcome was known.
     pub fn hold_until_deadline(&mut self, run: Run, before: &Outbox) {
+        if !SENDS {
+            return;
+        }
         let now = BTreeMap::from_iter(self.fates());
         let (last_run, last_told) = &before.before_deadline;
         let still_told = last_told.iter().copied().filter(|_| *last_run == run);
@@ -732,6 +757,9 @@ impl Outbox {
     /// Another disk may have offered its orders to the runs `through` this one, and had them delivered or withdrawn.
     /// It goes on with the urgent ones, and gives up the rest. Returns whether anything has changed.
     pub fn doubt(&mut self, fleet: &Fleet, through: Option<Run>, next_run: Run) -> bool {
+        if !SENDS {
+            return false;
+        }
         let before = (self.open.len(), self.taken_before.len());
         let is_doubted = |it: &Open| Some(it.taken) <= through;
         self.give_up(fleet, next_run, |it| {

@@ -28,6 +28,10 @@ impl Handlers {
                 return Err(Cause::ShutOut.because(it));
             }
         }
+        // An urgent order goes out whatever the disk can keep.
+        if !order.is_urgent && !self.shared.lock().node.has_order(id) {
+            self.check_both_logs("the order is not taken, since a lost store would lose it")?;
+        }
         let is_unsaved = |status| status == OrderStatus::NoRecord;
         let take = |state: &mut State| {
             let taken = state.node.order_as(order, sending);
@@ -43,7 +47,16 @@ impl Handlers {
             }
             self.shared.update(take)?;
             let is_old = |it: OrderStatus| is_unsaved(it) || is_withdrawn && it.is_offered();
-            return self.saved_order(id, is_old).await;
+            let response = self.saved_order(id, is_old).await?;
+            if orders::report(&self.shared.lock().node, id)
+                .status
+                .is_open()
+            {
+                self.check_both_logs(
+                    "the order is taken, but a lost store would undo that: send it again",
+                )?;
+            }
+            return Ok(response);
         }
         // Nothing would tell its client's next attempt from a second order, and a write that has
         // begun may land. So it is refused before it is taken, or not at all.

@@ -12,7 +12,7 @@ use quiet_mesh_client::{RecordReport, Reporting, Window, Windows};
 use quiet_mesh_core::reports::{
     Acknowledgement, Alarms, Condition, Heard, Position, RecordFate, RecordRefusal, Reporter,
 };
-use quiet_mesh_core::{Fix, Run, StationId};
+use quiet_mesh_core::{Fix, Run};
 use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::task::{spawn_blocking, spawn_local};
@@ -22,7 +22,7 @@ use super::{Answer, Handlers, SAVE_PATIENCE};
 use crate::Folder;
 use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
-use crate::fleet::random_secret;
+use crate::fleet::{Identity, random_secret};
 use crate::store::Queue;
 use crate::uptime::Uptime;
 
@@ -49,8 +49,8 @@ pub(super) struct Reports {
 }
 
 impl Reports {
-    fn open(folder: &Folder, station: StationId) -> anyhow::Result<Reports> {
-        let queue = Queue::of(folder);
+    fn open(folder: &Folder, identity: &Identity) -> anyhow::Result<Reports> {
+        let (station, queue) = (identity.id(), Queue::of(folder, identity));
         let found = queue.load();
         let records = found.records.clone();
         let mut reporter = Reporter::new(station, *random_secret()?, found.records, found.progress);
@@ -85,7 +85,7 @@ impl Handlers {
             return Err(Cause::NotARover.because("only a rover sends or reads reports"));
         }
         if self.reports.get().is_none() {
-            let opened = Reports::open(&self.folder, identity.id());
+            let opened = Reports::open(&self.folder, &identity);
             _ = self
                 .reports
                 .set(opened.map_err(|it| Cause::Busy.because(it))?.into());
