@@ -12,7 +12,7 @@ Each record is saved with the identity and with the store, and a start mends eit
 
 The history notes each gap that a rover could not fill. The alarm and the export name those rovers, until a restore has filled it.
 
-An independent test of backups found a hole in the first form: a new history that was backed up while it caught up passed for a copy. A rover now waits for a later backup whenever a gateway has been behind.
+An independent test of backups found a hole in the first form: a new history that was backed up while it caught up passed for a copy. A rover now waits for a later backup whenever a gateway has been behind. The same test found that one backup did not end the alarm, since a rover noted only its first delivery, and that a restore vouched for a backup on the same disk. A rover now notes each, and a restore vouches for nothing.
 
 **Not chosen.** Always keeping 4 MiB needs no word from base camp. But a new gateway gets old records before new ones, and at 128 bytes a run that would hold the new ones up for months. Refusing records when the room is full would stop the field work for a fault at base camp.
 

@@ -7,6 +7,7 @@
 
 mod answers;
 mod assembler;
+mod copies;
 mod reporter;
 mod sealed;
 

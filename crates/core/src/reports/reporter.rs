@@ -9,6 +9,7 @@ use raptorq::SourceBlockEncoder;
 use serde::{Deserialize, Serialize};
 
 use super::answers::{self, Acknowledgement, Verdict};
+use super::copies::{Copies, SavedCopies};
 use super::sealed::{Batch, ORIGIN, Report, Secret};
 use super::{Condition, MAX_RECORD_LEN, PLACES_A_RUN, Record};
 use crate::fleet::lengths::reports::{HEAD_LEN, SEALING_LEN};
@@ -58,15 +59,7 @@ pub struct Progress {
     last_sent: Option<Sent>,
     /// The place of the first record that it keeps.
     first_place: u64,
-    copies: Copies,
-}
-
-/// Which delivered records a backup has. Each number is the place after the last such record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Copies {
-    made: u64,
-    /// A backup through this run has those too.
-    due: Option<(Run, u64)>,
+    copies: SavedCopies,
 }
 
 impl Progress {
@@ -234,7 +227,7 @@ impl Reporter {
             gateways: BTreeMap::new(),
             acknowledgement: None,
             peer_for: 0,
-            copies: at.copies,
+            copies: Copies::default(),
             has_lost: false,
             is_camp: false,
             last_heard: None,
@@ -248,8 +241,7 @@ impl Reporter {
         let lacks_first = delivered.is_none() && at != Progress::default();
         it.has_lost = lacks_first || last_hole.is_some_and(|it| Some(it) >= delivered);
         it.delivered = delivered.unwrap_or(0);
-        it.copies.made = it.copies.made.min(it.delivered_until());
-        it.copies.due = it.copies.due.filter(|due| due.1 <= it.delivered_until());
+        it.copies = Copies::of(at.copies, it.delivered_until());
         let start = start.unwrap_or(it.delivered).min(it.delivered);
         it.batch = start..end.unwrap_or(start).max(start);
         it.is_begun = !it.batch.is_empty();
@@ -333,7 +325,7 @@ impl Reporter {
             points,
             last_sent,
             first_place: self.records.front().map_or(0, |it| it.place),
-            copies: self.copies,
+            copies: self.copies.saved(),
         }
     }
 
@@ -476,9 +468,7 @@ impl Reporter {
         if saved > 0 {
             self.delivered = self.delivered.max(self.batch.end);
         }
-        if let Some((_, until)) = self.copies.due.take_if(|it| Some(it.0) <= backed_up) {
-            self.copies.made = until;
-        }
+        backed_up.inspect(|&it| self.copies.note_backup(it));
         if is_behind {
             let start = self.batch.start.saturating_sub(self.step);
             (self.batch, self.step) = (start..start, 4 * self.step.min(UNCOPIED_RECORDS));
@@ -486,11 +476,10 @@ impl Reporter {
             (self.batch, self.step) = (self.batch.end..self.batch.end, 1);
         }
         self.is_begun &= !self.batch.is_empty();
-        // A gateway that is behind may make a backup before it has them again.
-        self.copies.due.take_if(|_| is_behind);
-        let have_all = !is_behind && self.batch.start == self.delivered;
-        if have_all && self.copies.due.is_none() && self.copies.made < self.delivered_until() {
-            self.copies.due = Some((heard.run, self.delivered_until()));
+        if is_behind {
+            self.copies.note_gap();
+        } else if self.batch.start == self.delivered {
+            self.copies.note_saved(heard.run, self.delivered_until());
         }
         self.forget()
     }
@@ -622,7 +611,13 @@ fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_c
     assembler.take();
     (0..100).for_each(|_| play(&mut rover, &|_| Some(lost_in + 1)));
     assert_eq!((rover.batch.start, rover.records.len()), (8_200, 8_200));
-    (0..4).for_each(|_| play(&mut rover, &Some));
+    for key in ["x", "y"] {
+        rover.add(rover.admit(key.into(), vec![], 0).unwrap().unwrap());
+        (0..3).for_each(|_| play(&mut rover, &|_| None));
+    }
+    let backed_up = rover.sent.back().unwrap().0;
+    (0..4).for_each(|_| play(&mut rover, &|_| Some(backed_up)));
+    assert_eq!(rover.copies.made, 8_202);
     assert_eq!(
         (rover.records.len(), rover.needs_backup()),
         (KEPT_RECORDS, false)

@@ -73,7 +73,7 @@ impl History {
             *path == folder.join("history.sqlite") && folder.join("gateway.redb").exists();
         let runs = match is_gateway_s {
             true => self.add_to_live(path, &flaws)?,
-            false => (self.replace_backup(path, &flaws, last_window))
+            false => (self.replace_backup(path, &flaws))
                 .with_context(|| format!("{name} stays as it was"))?,
         };
         let caveat = if path.metadata()?.dev() == self.path.metadata()?.dev() {
@@ -215,39 +215,21 @@ impl History {
                 into.write(|| into.ask_again(station, run))?;
             }
         }
-        if let Some(run) = self
-            .backed_up()?
-            .filter(|_| flaws.records.is_empty())
-            .max(into.backed_up()?)
-        {
-            into.write_aside(|| into.set_note(BACKED_UP, &run))?;
-        }
         into.run_count()
     }
 
-    fn replace_backup(
-        &self,
-        path: &Path,
-        flaws: &Flaws,
-        last_window: Option<Run>,
-    ) -> Result<usize> {
+    fn replace_backup(&self, path: &Path, flaws: &Flaws) -> Result<usize> {
         let folder = File::open(path.with_file_name(""))?;
         folder.lock()?;
         let draft = path.with_added_extension("new");
-        let runs = self.write_draft(path, &draft, flaws, last_window);
+        let runs = self.write_draft(path, &draft, flaws);
         let runs = runs.inspect_err(|_| drop(fs::remove_file(&draft)))?;
         fs::rename(&draft, path)?;
         folder.sync_all()?;
         Ok(runs)
     }
 
-    fn write_draft(
-        &self,
-        path: &Path,
-        draft: &Path,
-        flaws: &Flaws,
-        last_window: Option<Run>,
-    ) -> Result<usize> {
+    fn write_draft(&self, path: &Path, draft: &Path, flaws: &Flaws) -> Result<usize> {
         let old = path.metadata().ok().filter(|it| it.len() > 0);
         if old.is_some() {
             read_afresh(path)
@@ -273,8 +255,7 @@ impl History {
                     [ZONE],
                 )?;
             }
-            into.set_note(BACKED_UP, &last_window.max(into.backed_up()?))?;
-            [BIRTH, CURSOR]
+            [BIRTH, CURSOR, BACKED_UP]
                 .iter()
                 .try_for_each(|it| into.remove_note(it))?;
             into.set_note(DIGEST, &into.digest()?)

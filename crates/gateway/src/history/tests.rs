@@ -283,3 +283,20 @@ fn a_gap_in_a_rover_s_records_ends_with_the_restore_that_fills_it() -> Result<()
     assert!(new.gaps()?.is_empty());
     Ok(())
 }
+
+#[test]
+fn no_backup_on_the_history_s_own_disk_lets_rovers_forget() -> Result<()> {
+    let disk = Disk::new();
+    let history = disk.history("history")?;
+    history.add_window(0, 7, &[])?;
+    assert!(history.back_up(&disk.path("backup"))?.caveat.is_some());
+    History::open(&disk.path("backup"))?.restore(&disk.path("history"), disk.0.path())?;
+    assert_eq!(history.backed_up()?, None);
+    let other = tempfile::tempdir_in(quiet_mesh_private::MEMORY)?;
+    let is_elsewhere = history
+        .back_up(&other.path().join("backup"))?
+        .caveat
+        .is_none();
+    assert_eq!(history.backed_up()?, is_elsewhere.then_some(7));
+    Ok(())
+}

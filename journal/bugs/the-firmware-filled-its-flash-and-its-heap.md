@@ -1,0 +1,15 @@
+# The firmware filled its flash and its heap
+
+**Found by** an independent test of the firmware's serial line.
+
+**How it showed.** With nearly all of 800 rovers off, and 380 additions a day, the rover stopped saving for good, and 368 acknowledged additions were never counted. With over 1,024 rovers off, it panicked in every run that counted it.
+
+**Cause.** A result is JSON with every excluded id, which is 3.2 kB at night, and the store kept 33 by their count alone. Each start with an input also left a session that nothing erased. The test of 90 days assumed results of 500 bytes and no restarts. The panic came from parsing those ids as JSON values, at 24 bytes each, only to check how deep the result was nested.
+
+**Fix.** The flash holds the list as a bit for each id, and keeps results and aborts within a budget of bytes. It saves no sessions, which only fates need. The check of nesting and the line `result` make no value of the ids.
+
+The firmware had 3 kB of room left for code, so the part of the outbox that sends orders is no longer compiled into it. That frees about 10 kB.
+
+**Cost.** Fewer than 33 results are kept if they are over 700 bytes long without their ids.
+
+**Test.** `the_longest_records_never_fill_the_store`, with 2,000 rovers, the longest keys and a start for each run.
