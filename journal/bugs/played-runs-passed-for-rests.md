@@ -9,3 +9,5 @@
 **Cost.** A few bytes in announcements.
 
 **Tests.** `a_rover_that_is_away_as_a_rest_ends_learns_and_streams_every_run`, and `no_station_takes_a_run_for_a_rest_and_one_that_was_there_knows_each_rest`.
+
+**A second test** of that fix upgraded a resting fleet from 0.15.0. The old record named no epoch, so the station took its own list for stale and replaced it by bounds that an old roster lacks. An old list that ends at the present pace now stands. `a_resting_fleet_of_0_15_0_keeps_its_rests` shows it.

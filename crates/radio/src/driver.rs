@@ -54,10 +54,6 @@ struct Session {
 }
 
 impl Driver for Address {
-    fn is_stand_in(&self) -> bool {
-        true
-    }
-
     fn open(
         &mut self,
         station: StationId,
@@ -70,10 +66,6 @@ impl Driver for Address {
 }
 
 impl Driver for (Address, Option<Spot>) {
-    fn is_stand_in(&self) -> bool {
-        true
-    }
-
     fn open(
         &mut self,
         station: StationId,

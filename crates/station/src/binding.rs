@@ -9,7 +9,7 @@ use quiet_mesh_core::Run;
 use serde::{Deserialize, Serialize};
 
 use crate::SCRATCH_VARIABLE;
-use crate::folder::{Folder, replace_file};
+use crate::folder::{Folder, ROSTER_FILE, replace_file};
 use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
 use crate::mark::MarkFile;
 
@@ -46,14 +46,17 @@ impl Binding {
         Ok(binding)
     }
 
-    /// Fails unless a voter in `folder` could be told from an image of it, now and after every reboot. On the
-    /// stand-in, a fleet can be tried out with no serial for as long as the computer that made it stays up.
-    pub fn check_voter(&self, folder: &Folder, machine: &Machine, is_stand_in: bool) -> Result<()> {
+    /// Fails unless a voter in `folder` could be told from an image of it, now and after every reboot. A fleet
+    /// can be tried out with no serial on the computer that made it, for as long as that stays up.
+    pub fn check_voter(&self, folder: &Folder, machine: &Machine) -> Result<()> {
         let is_proven = machine.likeness(&self.machine) == Likeness::Same;
         let made_in = fs::read_to_string(folder.made_in()).ok();
-        let is_where_made = made_in.is_none_or(|it| Some(&*it) == machine.boot());
+        // Earlier releases made no such note. A real station's folder has left the operator's.
+        let is_with_operator = || folder.path().join("..").join(ROSTER_FILE).exists();
+        let is_where_made =
+            made_in.map_or_else(is_with_operator, |it| Some(&*it) == machine.boot());
         ensure!(
-            machine.has_serial() || is_stand_in && is_where_made && is_proven,
+            machine.has_serial() || is_where_made && is_proven,
             "this machine shows no serial, so after a reboot it could not be told from an image of it, and two that vote \
              as one station can give a run two results. Set {SERIAL_VARIABLE} to a file that differs on each machine and \
              is not on its disk. Only to try a station out, set {SCRATCH_VARIABLE} to its folder's full path"
@@ -210,8 +213,8 @@ fn a_voter_with_no_serial_is_refused_at_its_first_start_on_any_machine_but_a_tri
     use crate::machine::tests::{BOOT, CARD, machine};
 
     let dir = tempfile::tempdir().unwrap();
-    let folder = Folder::new(dir.path());
-    fs::create_dir(folder.identity()).unwrap();
+    let folder = Folder::of(dir.path(), 0);
+    fs::create_dir_all(folder.identity()).unwrap();
     let [made_on, bare, named] = [
         &[(BOOT, "01")][..],
         &[(BOOT, "02")],
@@ -219,18 +222,22 @@ fn a_voter_with_no_serial_is_refused_at_its_first_start_on_any_machine_but_a_tri
     ]
     .map(machine);
     fs::write(folder.made_in(), made_on.boot().unwrap()).unwrap();
-    let refusal = |machine, is_stand_in| {
+    let refusal = |machine| {
         let binding = Binding::check(&folder, machine).unwrap();
-        let checked = binding.check_voter(&folder, machine, is_stand_in);
+        let checked = binding.check_voter(&folder, machine);
         checked.err().map(|it| it.to_string()).unwrap_or_default()
     };
-    assert!(refusal(&bare, true).contains(SERIAL_VARIABLE));
-    assert!(refusal(&made_on, false).contains(SERIAL_VARIABLE));
-    assert_eq!([refusal(&made_on, true), refusal(&named, false)], ["", ""]);
+    assert!(refusal(&bare).contains(SERIAL_VARIABLE));
+    assert_eq!([refusal(&made_on), refusal(&named)], ["", ""]);
+
+    fs::remove_file(folder.made_in()).unwrap();
+    assert!(refusal(&made_on).contains(SERIAL_VARIABLE));
+    fs::write(dir.path().join(ROSTER_FILE), "").unwrap();
+    assert_eq!(refusal(&made_on), "");
 
     Binding::check(&folder, &made_on)
         .unwrap()
         .save(&folder)
         .unwrap();
-    assert!(refusal(&named, true).contains("quiet-mesh bind"));
+    assert!(refusal(&named).contains("quiet-mesh bind"));
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod marks;
 mod orders;
+mod rests;
 mod tallies;
 
 use anyhow::Result;
@@ -16,7 +17,12 @@ use crate::records::Records;
 /// Converts the records of one subject. It goes by each record's own format, since a file can have several.
 type Step = fn(&mut Records, &Fleet, StationId) -> Result<()>;
 
-const STEPS: &[Step] = &[orders::convert, marks::unwrap_replica, tallies::convert];
+const STEPS: &[Step] = &[
+    rests::convert,
+    orders::convert,
+    marks::unwrap_replica,
+    tallies::convert,
+];
 
 /// All the `records` of one of `station`'s files, in today's layouts. An error says how they are damaged.
 pub fn to_format_13(records: Converted, fleet: &Fleet, station: StationId) -> Result<Converted> {
