@@ -6,7 +6,7 @@ use std::time::Duration;
 use quiet_mesh_client::NewOrder;
 use quiet_mesh_testing::wait_until;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, ROVERS};
 
 const AWAY: usize = 5;
 
@@ -92,4 +92,31 @@ fn an_addressee_gets_its_runs_to_confirm_an_order_however_long_the_period() {
     fleet.result(0, runs[4]);
     let report = fleet.client(0).wait_for_order(id, Duration::ZERO).unwrap();
     assert_eq!(serde_json::json!(report)["status"], "carried");
+}
+
+#[test]
+fn relays_keep_an_order_for_a_later_shift_however_long_the_period() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census", "orders"]);
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    let last = fleet.play_every(32, 0);
+    fleet.stations.retain(|&id, _| id == 1 || id >= ROVERS);
+    let order = NewOrder::new("Go east", Some(AWAY as u16));
+    fleet.client(1).order(&order).unwrap();
+    let last = fleet.play_runs(32, last, 2)[1];
+    fleet.stations.remove(&1);
+    let last = fleet.play_runs(32, last, 26)[25];
+    // A third rover's runs draft the table anew, which drops what is too old.
+    fleet.start_station(0);
+    let last = fleet.play_runs(32, last, 3)[2];
+    fleet.stations.remove(&0);
+    fleet.start_station(AWAY);
+    let last = fleet.play_runs(32, last, 4)[3];
+    fleet.result(AWAY, last);
+    assert!(
+        fleet
+            .run(&format!("inbox fleet/station-{AWAY}"))
+            .contains("Go east")
+    );
 }

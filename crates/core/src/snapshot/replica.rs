@@ -15,7 +15,7 @@ use super::{Bundle, Entry, Head, Snapshot, Version, WhyNot};
 use crate::algorithms::CENSUS;
 use crate::chain::{Entrant, Header};
 use crate::wire::mix::mix;
-use crate::{Fleet, KEPT_RUNS, Run, StationId};
+use crate::{Fleet, KEPT_RUNS, Run, RunCount, StationId};
 
 /// A proposal with entries leaves this much of its room, so that one with none fits on it, whatever its header.
 pub(super) const HEAD_GROWTH: usize = 32;
@@ -191,7 +191,7 @@ impl Replica {
             } else if bytes.len() <= room || !self.cut_more(&mut cut, draft.clone()) {
                 let more = self.urgent(&draft.snapshot, inputs).skip(cut.urgent);
                 Enclosed::append(&mut bytes, room, more);
-                Enclosed::append(&mut bytes, room, kept(&cut.enclosures, &draft));
+                Enclosed::append(&mut bytes, room, kept(&self.fleet, &cut.enclosures, &draft));
                 bytes.resize(bytes.len().max(len), 0);
                 return bytes;
             }
@@ -375,8 +375,13 @@ impl Replica {
 }
 
 /// The `earlier` bundles that a `draft` keeps if it has room, from the newest back.
-fn kept(earlier: &Enclosures, draft: &SealedProposal) -> impl Iterator<Item = Enclosed> {
-    let is_kept = |it: &&Enclosed| {
+fn kept(
+    fleet: &Fleet,
+    earlier: &Enclosures,
+    draft: &SealedProposal,
+) -> impl Iterator<Item = Enclosed> {
+    let span = fleet.numbers_of(RunCount(KEPT_RUNS));
+    let is_kept = move |it: &&Enclosed| {
         let is_replaced = || (draft.enclosures.bundles.iter()).any(|new| new.role == it.role);
         let has_next =
             || (earlier.bundles.iter()).any(|next| next.role == it.role && next.run > it.run);
@@ -385,7 +390,7 @@ fn kept(earlier: &Enclosures, draft: &SealedProposal) -> impl Iterator<Item = En
             Role::Repeats(_) => !is_replaced() && !has_next(),
             Role::Heard => false,
         };
-        is_wanted && !earlier.needs(it) && draft.snapshot.run() <= Some(it.run + KEPT_RUNS)
+        is_wanted && !earlier.needs(it) && draft.snapshot.run() <= Some(it.run + span)
     };
     earlier.bundles.iter().rev().filter(is_kept).cloned()
 }

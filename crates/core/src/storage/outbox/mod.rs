@@ -25,7 +25,9 @@ use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
-use crate::{Decision, Fleet, KEPT_RUNS, OrderId, Record, Run, StationId, Store, StoreError};
+use crate::{
+    Decision, Fleet, KEPT_RUNS, OrderId, Record, Run, RunCount, StationId, Store, StoreError,
+};
 
 /// A station remembers so many orders that are withdrawn, and as many that have ended otherwise. It takes no new
 /// order while as many withdrawals wait for a run.
@@ -380,7 +382,8 @@ impl Outbox {
             fleet.fence()?;
             let may_come = |it: &&Open| {
                 let heard = it.letter.to.and_then(|to| snapshot.last_heard(fleet, to));
-                run <= heard.unwrap_or(it.taken) + KEPT_RUNS && !it.letter.is_past(run)
+                run <= heard.unwrap_or(it.taken) + fleet.numbers_of(RunCount(KEPT_RUNS))
+                    && !it.letter.is_past(run)
             };
             let repeats = due.chain(offered.filter(|it| holders(it).is_some()));
             let mut repeats = Vec::from_iter(repeats.filter(may_come));
