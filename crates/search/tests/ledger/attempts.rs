@@ -259,13 +259,14 @@ fn an_entry_whose_commit_the_other_machine_missed_is_not_taken_for_uncounted() {
             ..input
         })
         .unwrap();
-    let spare = fleet.0[X].store.clone();
+    let (spare, spare_mark) = (fleet.0[X].store.clone(), fleet.0[X].mark.clone());
     fleet.take_back(&original);
     fleet.play(1);
     assert_eq!(fleet.dropped(), [quiet_mesh_core::Change::Add(500)]);
     let original = fleet.0[X].store.clone();
     fleet.0.crash(X);
     fleet.replace(true);
+    fleet.0[X].mark = spare_mark;
     fleet.put_back(X, &spare, Lost);
     fleet.enter_and_crash();
     assert_eq!(fleet.play(1), 600);
