@@ -500,3 +500,80 @@ fn a_theft_that_was_signed_with_no_list_is_still_owed() {
     fleet.erase("fleet/stolen");
     assert_eq!(fleet.status_code("fleet"), Some(1));
 }
+
+#[test]
+fn no_old_report_of_a_theft_shuts_out_the_hardware_that_has_mended_it() {
+    let mut fleet = in_the_field();
+    fleet.back_up("other/fleet");
+    fleet.refuses(
+        "fleet stolen other/fleet 3 --via nowhere",
+        "is listed as stolen",
+    );
+    let killed = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    drop(killed);
+    fleet.play(2..=4);
+    fleet.see_through(5, &fleet.change("replace fleet 3"));
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "say --joined 2");
+    fleet.refuses(
+        &format!("fleet season other/fleet {VIA}"),
+        "did not know of",
+    );
+    fs::remove_file(fleet.dir().join("other/fleet/stolen/3")).unwrap();
+    assert_eq!(
+        fleet.change("season other/fleet")["changes"]["retired"],
+        json!([])
+    );
+}
+
+#[test]
+fn the_status_takes_no_epoch_for_in_force_that_no_run_has_committed() {
+    let fleet = in_the_field();
+    fleet.refuses("fleet stolen fleet 3 --via nowhere", "is listed as stolen");
+    fleet.make("keys", "fleet", 3, "");
+    fleet.give([0], "keys");
+    fleet.play(2..=4);
+    wait_until(|| fleet.status(0)["epoch"] == 1);
+    assert_eq!(fleet.status_code("keys"), Some(1));
+}
+
+#[test]
+fn a_change_that_its_station_gave_up_and_that_commits_after_all_is_not_made_again() {
+    let fleet = in_the_field();
+    fleet.back_up("other/fleet");
+    fleet.run("fleet season fleet --via fleet/station-4");
+    let mut repeat = Process::start(
+        fleet.dir(),
+        &format!("fleet season fleet {VIA} --wait"),
+        "log",
+    );
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    // The rival's number is higher.
+    fleet.make("other/draft", "other/fleet", 4, AIR);
+    fleet.erase("other/draft");
+    fleet.make("other/rival", "other/fleet", 4, AIR);
+    fleet.give([0], "other/rival");
+    wait_until(|| fleet.dir.read("log").contains("given epoch 1 up"));
+    fleet.run("steer air cut 0");
+    fleet.play(2..=3);
+    fleet.run("steer air heal");
+    fleet.play_until(4..400, |_| repeat.0.try_wait().unwrap().is_some());
+    let epochs = ["fleet/epoch-2", "fleet/epoch-3"];
+    assert!(!epochs.iter().any(|it| fleet.has(it)) && fleet.status(4)["season"] == 1);
+}
+
+#[test]
+fn a_repeat_waits_for_a_played_run_however_long_the_rest() {
+    let mut fleet = in_the_field();
+    fleet.change_scenario(|it| it.class.period_s *= 12);
+    fleet.see_through(2, &fleet.change("retire fleet 3"));
+    fleet.change("apply fleet mesh");
+    fleet.play(5..=12);
+    fleet.result(0, 12);
+    fleet.restart(0);
+    let mut repeat = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    fleet.play(13..=24);
+    assert!(repeat.0.wait().unwrap().success());
+    assert_eq!(fleet.dir.read("log").matches("Waiting").count(), 1);
+}

@@ -54,8 +54,8 @@ fn pursue(
     mut tried: Option<Thefts>,
     catalog: &Catalog,
 ) -> Result<()> {
-    // The epochs that this very command has signed.
-    let mut signed = Vec::new();
+    // The epochs that this very command has signed, and those that it has told of.
+    let (mut signed, mut told) = (Vec::new(), Vec::new());
     let (mut retries, mut unsettled_runs, mut has_waited) = (0, 0, false);
     let mut passed_over = None;
     loop {
@@ -79,6 +79,7 @@ fn pursue(
                 folders,
                 thefts,
                 signed: &mut signed,
+                told: &told,
             };
             look.take_step()
         };
@@ -108,6 +109,7 @@ fn pursue(
             }
             Ok(Step::Tell(mut outcome)) => {
                 outcome.is_repeat &= !signed.contains(&outcome.roster.serial());
+                told.push(outcome.roster.serial());
                 if see_through(&mut outcome, &change, &via, folders)? {
                     return Ok(());
                 }

@@ -63,19 +63,35 @@ pub(super) fn asked(change: &Change, roster: &Roster) -> Result<Option<String>> 
     })
 }
 
+/// The epochs that were made for the same words, from the latest.
+fn for_same_words<'a>(
+    change: &Change,
+    via: &Via,
+    folders: &'a OperatorFolders,
+) -> Result<impl Iterator<Item = &'a OperatorFolder> + use<'a>> {
+    let asked = asked(change, &via.parent.roster)?;
+    let is_same = move |it: &&OperatorFolder| {
+        asked.is_some() && Request::of(it.path()).is_some_and(|it| it.asked == asked)
+    };
+    Ok(folders.all().iter().rev().filter(is_same))
+}
+
 /// The latest epoch that was made for the same words.
 pub(super) fn earlier<'a>(
     change: &Change,
     via: &Via,
     folders: &'a OperatorFolders,
 ) -> Result<Option<&'a OperatorFolder>> {
-    let asked = asked(change, &via.parent.roster)?;
-    let is_same = |it: &&OperatorFolder| Request::of(it.path()).is_some_and(|it| it.asked == asked);
-    Ok(folders
-        .all()
-        .iter()
-        .rfind(is_same)
-        .filter(|_| asked.is_some()))
+    Ok(for_same_words(change, via, folders)?.next())
+}
+
+/// The latest of those that has taken force.
+pub(super) fn in_force<'a>(
+    change: &Change,
+    via: &Via,
+    folders: &'a OperatorFolders,
+) -> Result<Option<&'a OperatorFolder>> {
+    Ok(for_same_words(change, via, folders)?.find(|it| via.parent.roster.follows(&it.roster)))
 }
 
 /// Whether the fleet has the change, which is no theft, and keeps it once any pending one has begun. The epoch in

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use quiet_mesh_client::RunReport;
+use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
 use quiet_mesh_station::{OperatorFolder, OperatorFolders, Roster};
 use serde::Serialize;
@@ -93,6 +94,22 @@ fn not_taken(via: &Via, folders: &OperatorFolders) -> Vec<u32> {
     epochs
 }
 
+/// The earlier epochs that the fleet may be in, if no commit has shown the station's own. That may have begun by the
+/// clock, or with its hardware.
+fn may_still_be_played(via: &Via, folders: &OperatorFolders) -> Vec<Roster> {
+    let (own, last) = (&via.parent.roster, via.status.last_commit);
+    let names_own = |it: Header| it.begins().is_some_and(|it| it.serial == own.serial());
+    if via.may_sign() || last.is_some_and(names_own) {
+        return Vec::new();
+    }
+    let earlier =
+        (folders.line_of(own).map(|it| it.roster.clone())).filter(|it| it.epoch < own.epoch);
+    match last {
+        Some(last) => earlier.filter(|it| it.epoch >= last.epoch).collect(),
+        None => earlier.take(1).collect(),
+    }
+}
+
 /// The text fails while stolen hardware has keys. JSON lists that, for programs that watch a theft take force.
 pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
     let folders = OperatorFolders::around(&target.fleet)?;
@@ -111,7 +128,8 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
     });
     let (pending, absent) = (pending.transpose()?, Absent::seen_by(&via));
     let (thefts, unheld) = (Thefts::read(&folders)?, not_taken(&via, &folders));
-    let prospects = prospects(&via, &folders)?;
+    let mut prospects = prospects(&via, &folders)?;
+    prospects.extend(may_still_be_played(&via, &folders));
     let stolen = BTreeSet::from_iter(prospects.iter().flat_map(|it| thefts.still_in(it)));
     let has_lost = |it: &&OperatorFolder| {
         it.roster.is_theft
@@ -203,7 +221,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
             false => "Repeat `fleet stolen`",
         };
         format!(
-            "stolen, and not shut out: {}. {way_on}.",
+            "stolen, and not seen to be shut out: {}. {way_on}.",
             roster.describe(id)
         )
     }));

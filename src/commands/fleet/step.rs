@@ -16,7 +16,7 @@ use super::draft::Draft;
 use super::field::Change;
 use super::handover::{finish_last, hand_over, has_never_left, note_displaced};
 use super::outcome::{Outcome, Stage};
-use super::repeats::{earlier, is_done, name_by_ids};
+use super::repeats::{earlier, in_force, is_done, name_by_ids};
 use super::request::Request;
 use super::rounds::{check_no_round_waits, open_rounds};
 use super::thefts::Thefts;
@@ -38,6 +38,8 @@ pub(super) struct Look<'a, 'b> {
     pub thefts: &'a mut Thefts,
     /// It adds any epoch that it signs.
     pub signed: &'a mut Vec<Serial>,
+    /// The epochs that the command has told of. One that the station has given up may still commit.
+    pub told: &'a [Serial],
 }
 
 impl<'a> Look<'a, '_> {
@@ -67,6 +69,10 @@ impl<'a> Look<'a, '_> {
         pending.iter().try_for_each(|it| via.check_stays_in(it))?;
         let prospects = prospects(via, folders)?;
         if via.footing != Footing::Apart {
+            // A theft or a forced vote must not wait for an answer, so in doubt they shut the hardware out.
+            if !matches!(self.change, Change::Stolen { .. } | Change::Force { .. }) {
+                self.thefts.check_is_clear(&via.parent.roster)?;
+            }
             self.thefts.pin(&prospects)?;
         }
         if !name_by_ids(self.change, via, folders)? {
@@ -92,7 +98,15 @@ impl<'a> Look<'a, '_> {
         };
         draft.check_shows_no_rover(self.via)?;
         draft.edit.crew.extend(passed_over(self.via, folders));
-        let lost = earlier.filter(|it| !self.via.parent.roster.follows(&it.roster) && !is_dry);
+        // Only a commit or the clock shows that an epoch has lost. A follower's parent has not begun.
+        let has_lost = |it: &&OperatorFolder| {
+            !self.via.is_early()
+                && !self.via.parent.roster.follows(&it.roster)
+                && prospects
+                    .iter()
+                    .all(|open| open.serial() != it.roster.serial())
+        };
+        let lost = earlier.filter(has_lost).filter(|_| !is_dry);
         (draft.edit.crew).extend(lost.map(void_folders).transpose()?.flatten());
         self.signed.push(draft.roster.serial());
         let outcome = draft.sign(self.change, self.via)?;
@@ -128,9 +142,10 @@ impl<'a> Look<'a, '_> {
                 return Ok(Some(tell(Outcome::repeat(own, Stage::UnderWay))));
             }
         }
-        let made = earlier.filter(|it| last.follows(&it.roster));
+        let made = in_force(self.change, via, self.folders)?;
         let has_it = match stolen {
             Some(_) => !prospects.iter().any(keeps_thief),
+            None if made.is_some_and(|it| self.told.contains(&it.roster.serial())) => true,
             None => is_done(self.change, made, via, self.folders)?,
         };
         Ok(has_it.then(|| match (via.footing, made) {

@@ -13,7 +13,7 @@ use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_private::{create_private, create_private_file, create_private_folder};
 use quiet_mesh_station::{Folder, OperatorFolder, OperatorFolders, Roster};
 
-use super::request::Request;
+use super::request::{Request, is_untold};
 use super::rounds::open_rounds;
 use super::via::Via;
 
@@ -103,8 +103,31 @@ impl Thefts {
             via.is_none_or(|it| it.status.station != id || !Hardware { id, joined }.is_in(latest)),
             "that station is to be shut out: give --via another"
         );
+        if joined.is_none() && latest.is_active(id) {
+            let joined = Some(latest.joined_in(id));
+            self.note(Hardware { id, joined })?;
+        }
         self.note(Hardware { id, joined })?;
         Ok(id)
+    }
+
+    /// Fails if a bare id was listed with no sight of the fleet, and has other hardware `in_force` than the folders
+    /// then knew of. That may have come before the theft, or be its mend.
+    pub fn check_is_clear(&self, in_force: &Roster) -> Result<()> {
+        for (it, file) in &self.entries {
+            let (id, joined) = (it.id, in_force.joined_in(it.id));
+            let exact = Hardware {
+                id,
+                joined: Some(joined),
+            };
+            ensure!(
+                !it.is_in(in_force) || self.entries.iter().any(|it| it.0 == exact),
+                "{} is listed as stolen, but epoch {joined} has given it new hardware, which these folders did not know of. If that is the stolen one, repeat `fleet stolen`. Otherwise erase {}",
+                in_force.describe(id),
+                file.display()
+            );
+        }
+        Ok(())
     }
 
     /// Says which hardware each bare id means, by the `prospects`: the epoch in force, and those that can follow it.
@@ -211,6 +234,12 @@ fn shut_out_by(theft: &OperatorFolder, folders: &OperatorFolders) -> Option<Hard
     (before.is_active(id) && has_lost_keys).then_some(Hardware { id, joined })
 }
 
+/// Whether the last theft of `id` that has taken force came from a command that never ended well.
+fn is_after_untold_theft(id: StationId, latest: &Roster, folders: &OperatorFolders) -> bool {
+    let is_its = |it: &&OperatorFolder| shut_out_by(it, folders).is_some_and(|it| it.id == id);
+    (folders.line_of(latest).find(is_its)).is_some_and(|it| is_untold(it.path()))
+}
+
 /// The id that has this `name`, and the latest epoch that is known to be in force.
 fn identify<'a>(
     (name, joined): (&str, Option<u32>),
@@ -243,6 +272,9 @@ fn identify<'a>(
                 "epoch {present} was made for a theft of {station}, and gave that id to a spare{folder}, so nothing has been changed. If the spare is stolen too, say --joined {present}"
             )
         }
+        None if latest.is_active(id) && is_after_untold_theft(id, latest, folders) => bail!(
+            "an earlier theft of {station} has taken force, and epoch {present} has since given it new hardware, so nothing has been changed. If that is stolen too, say --joined {present}"
+        ),
         Some(joined) => ensure!(
             known.any(is_named)
                 || rounds.iter().any(|it| is_named(&it.0))

@@ -72,7 +72,10 @@ pub(super) fn await_run(via: &Via, target: &Target) -> Result<()> {
         "run {} did not show that station to be with its fleet",
         last.unwrap_or(0)
     );
-    watch(via, target, &why, |it| Ok(it.last_run > last))
+    let played = |number: Option<Run>| number.map(|it| it / via.runs(1));
+    watch(via, target, &why, |it| {
+        Ok(played(it.last_run) > played(last) || it.epoch != via.status.epoch)
+    })
 }
 
 /// Returns once the `other` change is no longer under way at the station. A theft also stops, and returns true,
@@ -134,7 +137,7 @@ pub(super) fn await_commit(via: &Via, change: &Change, own: &Roster) -> Result<b
         }
         if !held.iter().any(|it| it.follows(own)) || has_outlived(status, own) {
             eprintln!(
-                "Epoch {} has lapsed or lost to another change, so this one goes on from the epoch in force.",
+                "That station has given epoch {} up, so this is signed again unless a run commits it after all.",
                 own.epoch
             );
             return Ok(true);

@@ -68,11 +68,12 @@ impl Folder {
     /// Takes the note of the fleet's first run that the folder `from` has, and if this is a rover's, any
     /// names. That folder is a later epoch's, or this station's in it.
     pub fn take_names(&self, from: &Path, catalog: &Catalog) -> Result<()> {
+        // The lock keeps another command from writing these files, and a station from erasing the epoch that is read.
+        let epochs = Epochs::lock(self, catalog)?;
         first_run::note(self.path(), first_run::known(from, None))?;
         match fs::read(from.join(NAMES_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            // The lock keeps a station that is changing over from erasing the epoch that is read.
-            _ if Epochs::lock(self, catalog)?.in_force.role() != Role::Rover => Ok(()),
+            _ if epochs.in_force.role() != Role::Rover => Ok(()),
             names => Ok(replace_file(&self.path().join(NAMES_FILE), &names?)?),
         }
     }
