@@ -161,6 +161,32 @@ fn one_whose_last_run_only_a_dead_rover_has_is_forced_on() {
 }
 
 #[test]
+fn a_lost_operator_key_costs_no_run_that_only_the_relays_hold() {
+    let mut fleet = in_the_field();
+    fleet.stop(0..7);
+    fleet.run("submit fleet/station-7 --add 1000");
+    fleet.play(2..=3);
+    fleet.stop(7..ROVERS);
+    fs::remove_file(fleet.dir().join("fleet/operator-key")).unwrap();
+    let rovers_go = |from: &str, to: &str| {
+        for id in 0..ROVERS {
+            let [from, to] = [from, to].map(|it| fleet.dir().join(format!("{it}/station-{id}")));
+            fs::rename(from, to).unwrap();
+        }
+    };
+    let line = "provision mesh --out next --after fleet --first-run 6 --retire 7";
+    fs::create_dir(fleet.dir().join("field")).unwrap();
+    rovers_go("fleet", "field");
+    fleet.refuses(line, "only a rover has the key");
+    rovers_go("field", "fleet");
+    fleet.run(line);
+    fleet.give((0..7).chain(fleet.stations.keys().copied()), "next");
+    fleet.play(4..=7);
+    fleet.start_station(0);
+    assert_eq!(fleet.census(8), json!([1, 1255]));
+}
+
+#[test]
 fn a_change_chooses_which_relays_vote() {
     let mut fleet = in_the_field();
     let (relays, chosen) = (ROVERS..fleet.stations.len(), ROVERS..ROVERS + 4);

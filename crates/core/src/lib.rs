@@ -47,6 +47,7 @@ pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, RunTimes, insecure_secret, operator_secret};
 pub use crypto::ratchet::Ratchet;
 pub use crypto::readers::Readers;
+pub use crypto::rows::ParentsKey;
 pub use crypto::salts::Salts;
 pub use crypto::seal::Seal;
 pub use crypto::secrets::Secrets;

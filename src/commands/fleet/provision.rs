@@ -91,12 +91,15 @@ impl Provision {
             .as_mut()
             .map(OperatorFolders::take_turn)
             .transpose()?;
-        let (parent, changes) = match self.after.as_deref().zip(folders.as_ref()) {
+        let (mut parent, changes) = match self.after.as_deref().zip(folders.as_ref()) {
             Some((after, folders)) => self
                 .parent(after, folders, catalog)
                 .map(|it| (Some(it.0), it.1))?,
             None => Default::default(),
         };
+        let via = self.via.as_ref().map(Folder::new);
+        let opens_table = (parent.as_mut().zip(folders.as_ref()))
+            .is_none_or(|(parent, folders)| parent.find_row_key(via.as_ref(), folders, catalog));
         let (after, last) = (
             parent.as_ref().zip(folders.as_ref()),
             parent.as_ref().map(|it| &it.roster),
@@ -114,6 +117,13 @@ impl Provision {
             &self.scenario,
             self.unfenced,
         )?);
+        // An announcement needs the operator key anyway, and with no fence the rovers go on from their own table.
+        ensure!(
+            opens_table || self.without_old_quorum || self.over_the_air || roster.fence.is_none(),
+            "without the operator key, only a rover has the key to the tallies that the relays hold. Give --via a running \
+             rover, or bring a rover's folder into that of --after. If no rover is left, --without-old-quorum gives up \
+             every run that the relays alone have"
+        );
         let may_refuse = (!self.unfenced).then_some(&*self.scenario);
         let (mut difference, mut lines) = (EpochDifference::default(), Vec::new());
         if let Some((parent, folders)) = after {

@@ -34,7 +34,30 @@ fn seed(bytes: &[u8; 16], pad: &[u8; 16]) -> Key {
     }))
 }
 
+/// Where a new epoch gets the row key of its parent.
+#[derive(Clone, Copy)]
+pub enum ParentsKey<'a> {
+    /// From the secret of the parent's operator.
+    Operator(&'a [u8; 32]),
+    /// From a rover that [has it](TableHistory::has_key_of), since that secret is lost.
+    Rover(&'a Keys),
+}
+
+impl ParentsKey<'_> {
+    fn row_key(self, salt: Option<[u8; 8]>) -> Option<Key> {
+        match self {
+            ParentsKey::Operator(secret) => Some(operators_row_key(secret, salt)),
+            ParentsKey::Rover(keys) => keys.row_key(salt.is_some()),
+        }
+    }
+}
+
 impl TableHistory {
+    /// Whether it has the row key of an `other` under the same operator.
+    pub fn has_key_of(&self, other: &TableHistory) -> bool {
+        self.start.map(|it| it.1) == other.start.map(|it| it.1)
+    }
+
     /// That of `child`, given the secrets of the two epochs' `operators`.
     pub fn after(parent: &Fleet, child: &Fleet, operators: [&[u8; 32]; 2]) -> TableHistory {
         let (mut history, both) = (TableHistory::default(), [parent, child]);
@@ -42,19 +65,19 @@ impl TableHistory {
         history.follow(
             parent.table_history(),
             both.map(Fleet::link),
-            (Some(operators[0]), operators[1]),
+            (Some(ParentsKey::Operator(operators[0])), operators[1]),
         );
         history
     }
 
     /// Makes it that of `child`, whose `parent` has the `last`. Call [`Self::keep_layout`] first, and give the
     /// rovers their keys [`with_row_key`](Keys::with_row_key). An epoch by hand has a `new` operator's secret.
-    /// Without the `old` one the history starts again, and the relays need a rover's snapshot.
+    /// Without the `old` row key the history starts again, and the relays need a rover's snapshot.
     pub fn follow(
         &mut self,
         last: &TableHistory,
         [parent, child]: [&Epoch; 2],
-        (old, new): (Option<&[u8; 32]>, &[u8; 32]),
+        (old, new): (Option<ParentsKey>, &[u8; 32]),
     ) {
         let mut layouts = core::mem::take(self).layouts;
         // Rivals that shut out different rovers must not share a key.
@@ -75,15 +98,13 @@ impl TableHistory {
         layouts.retain(|it| it.0 == parent.number);
         self.layouts = [last.layouts.clone(), layouts].concat();
         let mut rovers = parent.rovers.iter().zip(child.rovers.iter());
-        let is_kept = old == new && rovers.all(|(was, is)| was.is_none() || was == is);
+        let is_kept = matches!(old, ParentsKey::Operator(old) if old == new) && rovers.all(|(was, is)| was.is_none() || was == is);
         match last.start.map(|it| it.1) {
             Some(before) if is_kept => salt = before,
             before => self.links.push(erasing_stack(|| {
                 let new = seed(operators_row_key(new, Some(salt)).short(), &[0; 16]);
-                let link = seed(
-                    operators_row_key(old, before).short(),
-                    new.derive(b"link").short(),
-                );
+                let old = old.row_key(before).expect("a rover has the row key");
+                let link = seed(old.short(), new.derive(b"link").short());
                 (parent.number, *link.short())
             })),
         }

@@ -5,9 +5,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use quiet_mesh_core::{Catalog, LEAVES, Run, Site, abridge};
+use quiet_mesh_core::{Catalog, Keys, LEAVES, Run, Site, abridge};
 
-use super::Identity;
+use super::{Identity, epochs};
 use super::announcement::OperatorKey;
 use super::given::Given;
 use super::old_history::OldHistory;
@@ -40,6 +40,8 @@ pub struct Parent {
     home: PathBuf,
     /// Those that should have its operator key, from the latest.
     with_key: Vec<OperatorFolder>,
+    /// Those of a rover with its row key, if the operator key is lost.
+    pub(super) rovers_keys: Option<Keys>,
     /// Why no announcement can follow it.
     obstacle: Option<String>,
 }
@@ -154,6 +156,7 @@ impl OperatorFolders {
             announcement,
             given,
             with_key,
+            rovers_keys: None,
         }
     }
 
@@ -218,6 +221,27 @@ impl Parent {
         }
         next.keep_fields(&self.roster, catalog)?;
         next.after_all(&self.roster, changes, &self.given)
+    }
+
+    /// Whether the next epoch can open the table that the relays hold. With no operator key that takes the row key
+    /// from a rover's folder: the `given` one, or any among the operator's `folders`.
+    pub fn find_row_key(&mut self, given: Option<&Folder>, folders: &OperatorFolders, catalog: &Catalog) -> bool {
+        if self.roster.fence.is_none() || self.key().is_ok() {
+            return true;
+        }
+        let parent = &self.roster;
+        let keys_in = |folder: Folder| {
+            let identity = epochs::current(&folder, catalog).ok()?;
+            let own = &identity.card.roster;
+            let has_it = own.has_operator_key_of(parent)
+                && own.table_history.has_key_of(&parent.table_history)
+                && identity.fleet.is_rover(identity.id());
+            has_it.then(|| Some(identity.open_keys().ok()?.1))?
+        };
+        let entries = (folders.all.iter()).flat_map(|it| fs::read_dir(it.path())).flatten().flatten();
+        let kept = entries.map(|it| Folder::new(it.path()));
+        self.rovers_keys = given.cloned().into_iter().chain(kept).find_map(keys_in);
+        self.rovers_keys.is_some()
     }
 
     /// Has the next epoch take no number or leaf that a `rival` has.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Fork, Keys, LEAVES, Ratchet, Role, Salts, ScheduleKind, Site, StationId, insecure_secret,
+    Fork, Keys, LEAVES, ParentsKey, Ratchet, Role, Salts, ScheduleKind, Site, StationId, insecure_secret,
     operator_secret,
 };
 use rayon::prelude::*;
@@ -217,11 +217,9 @@ impl Draft {
         let (last, old) = (&parent.roster, parent.key().ok());
         let links = [last, &self.roster].map(Roster::link);
         let (history, new) = (&mut self.roster.table_history, &*self.operator.0);
-        history.follow(
-            &last.table_history,
-            links.each_ref(),
-            (old.as_ref().map(|it| &*it.0), new),
-        );
+        let old = (old.as_ref().map(|it| ParentsKey::Operator(&it.0)))
+            .or(parent.rovers_keys.as_ref().map(ParentsKey::Rover));
+        history.follow(&last.table_history, links.each_ref(), (old, new));
         self.keys = self.keys.clone().with_row_key(new, history);
     }
 
