@@ -1,5 +1,7 @@
 # Relays that vote
 
+The rules here for lost disks have since given way to [a voter's mark](a-voter-s-mark.md).
+
 On a fence the fixed stations are the voters, and rovers are clients. [The protocol](../docs/internals/protocol.md#the-snapshot) has the rules as they stand. They were first checked as a model, which the second half of this entry
 records. That model now calls the core's own `Epoch::draft`: `cargo test -p quiet-mesh-search --test voting`.
 

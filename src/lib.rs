@@ -139,7 +139,7 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
             command.run(catalog)
         }
         Cli::Station(command) => Ok(command.run(catalog)),
-        Cli::Bind(command) => command.run(),
+        Cli::Bind(command) => command.run(catalog),
         Cli::Client(command) => command.run(catalog),
         Cli::Gateway(options) => {
             // A station has tried its own folder, but not the one that its --api names.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{Arrival, Folder, bind_to_this_machine};
 
 use super::terminal::print;
@@ -28,10 +29,10 @@ pub struct Bind {
 }
 
 impl Bind {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         let given =
             (self.moved.then_some(Arrival::Moved)).or(self.restored.then_some(Arrival::Restored));
-        let has_mark = bind_to_this_machine(&Folder::new(&self.folder), given, ask)?;
+        let has_mark = bind_to_this_machine(&Folder::new(&self.folder), catalog, given, ask)?;
         let vote = match (has_mark, given) {
             (true, Some(_)) => "It keeps its vote",
             (true, None) => {

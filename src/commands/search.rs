@@ -87,6 +87,7 @@ impl Search {
             (it.own_entries, " --own-entries"),
             (it.machines, " --machines"),
             (it.unassuming, " --unassuming"),
+            (it.disks, " --disks"),
             (it.lasting, " --lasting"),
             (it.excuse_third_starts, " --excuse-third-starts"),
         ];

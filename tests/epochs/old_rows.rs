@@ -4,6 +4,37 @@ use std::fs;
 
 use crate::fleet::Fleet;
 
+/// The unpacked folders are copies, so with no word of a move it takes every station.
+#[test]
+fn relays_of_0_15_0_get_their_first_marks_from_their_replicas() {
+    for (arrival, is_wiped) in [("--moved", false), ("--restored", false), ("--moved", true)] {
+        let mut fleet = Fleet::unpacked("rows-of-0.15.0");
+        fleet.start_channel("virtual");
+        let on = [0].into_iter().chain(8..fleet.scenario().stations.len());
+        for id in on.clone() {
+            fleet.run(&format!("bind fleet/station-{id} {arrival}"));
+            if is_wiped && id > 0 {
+                fleet.erase(&format!("fleet/station-{id}/state"));
+                fs::remove_file(
+                    fleet
+                        .dir()
+                        .join(format!("fleet/station-{id}/identity/own-entry")),
+                )
+                .unwrap();
+            }
+            fleet.switch_on(id);
+        }
+        on.for_each(|id| fleet.await_epoch(id, 0));
+        fleet.play(4..=5);
+        let is_trusted = arrival == "--moved" && !is_wiped;
+        assert_eq!(
+            fleet.result(0, 5)["season_sum"] == 1_255,
+            is_trusted,
+            "{arrival}"
+        );
+    }
+}
+
 /// `rows-of-0.15.0.sh` played it through run 3. Rover 2 has since lost its log.
 #[test]
 fn the_relays_table_and_a_receipt_of_0_15_0_hold_after_the_upgrade() {

@@ -187,6 +187,24 @@ fn a_lost_operator_key_costs_no_run_that_only_the_relays_hold() {
 }
 
 #[test]
+fn no_relay_whose_files_are_gone_holds_up_a_theft() {
+    let fleet = in_the_field();
+    // The root is among them.
+    let (middle, mut run) = (ROVERS.midpoint(fleet.stations.len()), 2);
+    for relay in middle - 1..=middle + 1 {
+        fleet.erase(&format!("fleet/station-{relay}/identity"));
+    }
+    let due = fleet.change("stolen fleet 7")["first_run"]
+        .as_u64()
+        .unwrap();
+    while run <= due {
+        fleet.play_through(run);
+        run += 1;
+    }
+    assert_eq!(fleet.status(0)["epoch"], 1);
+}
+
+#[test]
 fn a_change_chooses_which_relays_vote() {
     let mut fleet = in_the_field();
     let (relays, chosen) = (ROVERS..fleet.stations.len(), ROVERS..ROVERS + 4);

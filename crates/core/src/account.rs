@@ -65,6 +65,8 @@ pub(crate) struct Decided<'a> {
     pub decision: Option<Decision>,
     /// What the rover is to enter in the memo fields after that decision.
     pub memos: Values,
+    /// [`RunReport::lapsed`](crate::RunReport::lapsed).
+    pub lapsed: Option<Run>,
 }
 
 impl Hash for Account {
@@ -469,6 +471,13 @@ impl Account {
     }
 
     fn end(&mut self, run: Run, decided: Option<Decided>, received: Vec<Value>, heard_copy: bool) {
+        // Its entry has replaced the row that would have shown this.
+        let is_its_own = |&it: &Run| {
+            (self.committed, self.saver.keeper.log.row.run) == (Some(it), Some(it))
+                && self.snapshot.row(self.id).name.run == Some(run)
+                && !heard_copy
+        };
+        let undone = decided.as_ref().and_then(|it| it.lapsed).filter(is_its_own);
         let sight = decided.as_ref().map(|it| self.commit(it).into());
         let outcome = Outcome {
             run,
@@ -476,6 +485,7 @@ impl Account {
             decision: decided.and_then(|it| it.decision),
             recovering: self.is_recovering(),
             clone_heard: heard_copy,
+            undone,
             received,
             ..Outcome::default()
         };

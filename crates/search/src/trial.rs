@@ -48,8 +48,9 @@ pub struct Trial {
     /// With `--machines`, also break what the promises assume of clients. It must fail
     #[arg(long, requires = "machines")]
     pub unassuming: bool,
-    /// Also lose any disks and marks, for as long as one station holds the last commit, and keep one rover off
-    #[arg(long, conflicts_with = "machines")]
+    /// Also lose any disks and marks, for as long as one station holds the last commit, and keep one rover off. It does
+    /// nothing with `--machines`
+    #[arg(long)]
     pub disks: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
@@ -91,11 +92,11 @@ impl Trial {
         if self.machines {
             nemesis.mark_a_rover(self.unassuming, self.seed % 4 == 3);
         }
-        let absentee = self.disks.then(|| nemesis.lose_disks(self.runs));
+        let absentee = (self.disks && !self.machines).then(|| nemesis.lose_disks(self.runs));
         let is_reckless = nemesis.rage(self.runs, self.epochs);
         world.heal();
         let has_waited = absentee.is_some_and(|it| !world.recovers_without(it, MAX_CALM_RUNS));
-        let is_stuck = self.disks && !world.recovers(None, MAX_CALM_RUNS);
+        let is_stuck = absentee.is_some() && !world.recovers(None, MAX_CALM_RUNS);
         let last_ailing = self.lasting.then(|| {
             let run = world.play_with_lasting_faults(MAX_CALM_RUNS, &mut rng);
             world.heal();

@@ -5,13 +5,15 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::Run;
+use quiet_mesh_core::layout::Lineage;
+use quiet_mesh_core::{Catalog, Record, Run, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::SCRATCH_VARIABLE;
+use crate::fleet::epochs;
 use crate::folder::{Folder, ROSTER_FILE, replace_file};
 use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
 use crate::mark::MarkFile;
+use crate::{DiskStore, FileVolume, SCRATCH_VARIABLE};
 
 /// The file `identity/machine`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +133,14 @@ fn file(folder: &Folder) -> PathBuf {
     folder.identity().join("machine")
 }
 
+/// The home that the log in `folder` names, if that can be read.
+fn logged_home(folder: &Folder, catalog: &Catalog) -> Option<u64> {
+    let identity = epochs::current(folder, catalog).ok()?;
+    let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity).ok()?;
+    let lineage: Lineage = Record::Log.decode(&store.get(Record::Log).ok()??).ok()?;
+    lineage.home
+}
+
 /// How a folder has come to where it is. Only the operator can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
@@ -146,6 +156,7 @@ pub enum Arrival {
 /// station does without its mark, but a later call can still say that it was moved. Returns whether it has its mark.
 pub fn bind_to_this_machine(
     folder: &Folder,
+    catalog: &Catalog,
     arrival: Option<Arrival>,
     ask: impl FnOnce() -> Result<Option<Arrival>>,
 ) -> Result<bool> {
@@ -165,6 +176,9 @@ pub fn bind_to_this_machine(
         None => ask()?,
         given => given,
     };
+    // A folder that has had neither a mark nor a binding is to get its first mark for this home.
+    let first_home = || logged_home(folder, catalog).unwrap_or(birth);
+    let marked_home = marked_home.or_else(|| (!mark.is_lost()).then(first_home));
     let kept_home = marked_home.filter(|_| arrival == Some(Arrival::Moved));
     let binding = Binding {
         machine,

@@ -12,6 +12,7 @@ use quiet_mesh_core::layout::MarkRecord;
 use quiet_mesh_core::{Boot, Record, Store};
 use quiet_mesh_upgrade::{Traces, first_mark};
 
+use crate::DiskStore;
 use crate::fleet::Identity;
 use crate::folder::{Folder, remove_if_present, replace_file};
 
@@ -31,12 +32,11 @@ pub(crate) struct MarkFile {
     is_first_noted: bool,
 }
 
-/// Who has last run from a folder that has no mark.
-enum Past {
-    /// Nobody, or a release in which fixed stations had no vote.
-    NoVotingFence,
-    VotingFence,
-    /// This release, so the mark is lost.
+/// What `identity/may-have-voted` says. It can be lost, so its absence proves nothing.
+enum Note {
+    Missing,
+    /// Release 0.15.0 has run here, the first in which fixed stations voted.
+    Unmarked,
     Marked,
 }
 
@@ -52,7 +52,7 @@ impl MarkFile {
             writes: latest.map(|it| it.1).filter(|_| !is_damaged),
             is_damaged,
             latest: latest.map(|it| it.0),
-            is_first_noted: matches!(past(folder), Past::Marked),
+            is_first_noted: matches!(note(folder), Note::Marked),
         }
     }
 
@@ -67,45 +67,61 @@ impl MarkFile {
 
     /// Mends a torn mark, or gives a station that has never had one its first, for the folder that is named `home`.
     /// The `store` must be as this start has found it.
-    pub fn begin(&mut self, identity: &Identity, boot: Boot, store: &dyn Store, home: u64) {
+    pub fn begin(&mut self, identity: &Identity, boot: Boot, store: &DiskStore, home: u64) {
         if let Some(whole) = self.latest.filter(|_| self.is_damaged) {
             // The other slot may have had a later mark. If so, a current store has that too.
-            let stored = store.get(Record::Mark).ok().flatten();
-            let stored = stored.and_then(|it| Record::Mark.decode::<MarkRecord>(&it).ok());
-            self.latest = stored.filter(|it| it.mark.saved > whole.mark.saved);
+            self.latest = stored_mark(store).filter(|it| it.mark.saved > whole.mark.saved);
             return;
         }
-        let (folder, fleet, id) = (&self.folder, &identity.fleet, identity.id());
-        let has_second_copy = folder.log().exists();
-        let is_unused = !(identity.is_entered() || folder.store().exists() || has_second_copy);
-        let first = match past(folder) {
-            _ if self.latest.is_some() => return,
-            Past::Marked => return,
-            _ if matches!(boot, Boot::First { .. }) => Some(MarkRecord::default()),
-            // The folder of an epoch by hand, for an id that has voted from another.
-            Past::NoVotingFence if is_unused => {
-                let is_new = identity.card.roster.joined_in(id) == fleet.epoch()
-                    || fleet.link().begins_era();
-                (is_new && fleet.epoch() > 0).then(MarkRecord::default)
-            }
-            past => {
-                let traces = Traces {
-                    has_fence_voted: matches!(past, Past::VotingFence),
-                    has_second_copy,
-                    gauges: fs::read(folder.link_estimates()).ok(),
-                };
-                first_mark(store, fleet, id, &traces)
-            }
+        if self.latest.is_some() || self.is_first_noted {
+            return;
+        }
+        let (link, joined) = (
+            identity.fleet.link(),
+            identity.card.roster.joined_in(identity.id()),
+        );
+        let blank = MarkRecord {
+            mark: Default::default(),
+            home: Some(home),
         };
-        self.latest = first.map(|it| MarkRecord {
-            home: it.home.or(Some(home)),
-            ..it
-        });
-        // On a failing disk the next start does this again, since no vote is cast until it has succeeded.
+        self.latest = match boot {
+            Boot::First { .. } => Some(blank),
+            // A new folder. That of an epoch by hand may be for an id that has voted from another.
+            _ if link.number > 0 && !identity.is_entered() && !store.was_converted => {
+                (joined == link.number || link.begins_era()).then_some(blank)
+            }
+            _ => self.upgraded(identity, store),
+        };
+        // No vote is cast until this has succeeded.
         drop(match self.latest {
             Some(first) => self.save(first),
             None => self.note_first(),
         });
+    }
+
+    /// The first mark of a folder that an earlier release has last run from, if anything proves that.
+    fn upgraded(&self, identity: &Identity, store: &DiskStore) -> Option<MarkRecord> {
+        let (folder, fleet) = (&self.folder, &identity.fleet);
+        // It has saved a proposal and could make no file since, so it has cast no vote on this release.
+        let stored = stored_mark(store).filter(|it| it.mark.saved.is_some());
+        if stored.is_some() && matches!(note(folder), Note::Unmarked) {
+            return stored;
+        }
+        let traces = Traces {
+            has_fence_voted: matches!(note(folder), Note::Unmarked),
+            has_second_copy: folder.log().exists(),
+            gauges: fs::read(folder.link_estimates()).ok(),
+        };
+        // The relays of early releases had no store. None of those releases made an epoch in which relays vote.
+        let has_no_files = !(folder.store().exists() || traces.has_second_copy);
+        let is_old = store.was_converted || has_no_files && !fleet.is_rover(identity.id());
+        let may_lack_note = fleet.fence().is_none() || !fleet.link().floor.is_fixed;
+        (is_old && identity.is_entered() && (traces.has_fence_voted || may_lack_note))
+            .then_some(())?;
+        let first = first_mark(store, fleet, identity.id(), &traces)?;
+        // That is the home of a folder which `bind` has never doubted.
+        let home = first.home.or(folder.birth().ok());
+        Some(MarkRecord { home, ..first })
     }
 
     /// Syncs a new mark. After an error the file has this one or the last.
@@ -141,6 +157,10 @@ impl MarkFile {
     }
 }
 
+fn stored_mark(store: &DiskStore) -> Option<MarkRecord> {
+    Record::Mark.decode(&store.get(Record::Mark).ok()??).ok()
+}
+
 fn path(folder: &Folder) -> PathBuf {
     folder.identity().join("mark")
 }
@@ -149,11 +169,11 @@ fn note_path(folder: &Folder) -> PathBuf {
     folder.identity().join("may-have-voted")
 }
 
-fn past(folder: &Folder) -> Past {
+fn note(folder: &Folder) -> Note {
     match fs::read(note_path(folder)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Past::NoVotingFence,
-        Ok(note) if note.is_empty() => Past::VotingFence,
-        _ => Past::Marked,
+        Err(error) if error.kind() == ErrorKind::NotFound => Note::Missing,
+        Ok(note) if note.is_empty() => Note::Unmarked,
+        _ => Note::Marked,
     }
 }
 

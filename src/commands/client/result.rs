@@ -217,7 +217,9 @@ fn reason(abort: &AbortReport) -> String {
             ": the relays at the centre lacked the newest snapshot, and were fetching it"
         }
         Stall::ProposalTooLong => ": its rows and orders took more room than a run has",
-        Stall::TooFewVotes => ": too few votes arrived here, though a later run may still build on it",
+        Stall::TooFewVotes => {
+            ": too few votes arrived here, though a later run may still build on it"
+        }
         Stall::AlgorithmFailed => ": the algorithm failed on its inputs",
         Stall::NotSaved => {
             ": the fleet decided it, but this station's disk did not save it in time"

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::snapshot::WhyNot;
+use crate::snapshot::{Wait, WhyNot};
 use crate::{Run, StationId};
 
 /// Why a run did not commit at a station.
@@ -61,22 +61,12 @@ pub struct RunReport {
     /// On a fence, whether word arrived that no voter which entered was behind.
     #[serde(skip)]
     pub are_disks_sound: bool,
+    /// On a fence, a run that rovers have committed, and whose table counted none of those that entered this run.
+    #[serde(skip)]
+    pub lapsed: Option<Run>,
     /// The battery levels that arrived, in percent, rounded down to 5. Each fixed station's is due in one run of 8.
     #[serde(skip)]
     pub batteries: Vec<(StationId, u8)>,
-}
-
-/// What the voters wait for, when too many of them have lost what they saved.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wait {
-    /// The run of the newest snapshot that an entry named. Forcing the vote gives up every later one.
-    pub newest: Option<Run>,
-    /// Any station that holds this run, or a later one, would be enough. None if too few voters have marks.
-    pub wanted: Option<Run>,
-    /// How many of the voters that entered have no mark.
-    pub unmarked: usize,
-    /// The first few of the stations that did not enter: on a fence the fixed ones, and otherwise the rovers.
-    pub absent: Vec<StationId>,
 }
 
 impl RunReport {

@@ -4,7 +4,7 @@ use core::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Disk, Electorate, Epoch, Mark};
+use super::{Electorate, Epoch};
 use crate::basics::serial::number_of;
 use crate::{Run, StationId};
 
@@ -56,6 +56,20 @@ pub struct Version {
     pub run: Run,
 }
 
+/// What a voter knows of its own votes. It is sound again once it has saved a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Disk {
+    /// It holds the proposal of its mark, or a newer one.
+    Sound,
+    /// It has lost that proposal, and has only its [mark](super::Mark).
+    Behind {
+        /// As in the mark. It is 0 if no vote of this station matters.
+        idle_from: Run,
+    },
+    /// Its mark is lost, or is that of a copy, whose original may have voted since.
+    Unmarked,
+}
+
 /// What an entry says to these rules. It is all that a fixed station enters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entrant {
@@ -85,6 +99,11 @@ pub fn may_enter(run: Run, endorsed: Option<Run>) -> bool {
 }
 
 impl Header {
+    /// No run from this one on matters, in this proposal or in any that it builds on.
+    pub(super) fn idle_after(&self) -> Run {
+        self.idle_from.unwrap_or(self.run + 1)
+    }
+
     /// Whether these distinct stations of `epoch` are enough to endorse its proposal, or to commit it.
     pub fn is_quorum(&self, epoch: &Epoch, ids: impl Iterator<Item = StationId> + Clone) -> bool {
         let mut all = [self.voters].into_iter().chain(self.joining);
@@ -119,7 +138,7 @@ impl Epoch {
                 .then_some(())?;
             (voters, joining) = (self.first_fixed_voters(), None);
         }
-        if self.floor != self.oldest_voters() && !self.has_left_fence(base, entrants.rovers) {
+        if !self.has_left_fence(base, entrants.rovers) {
             return None;
         }
         if own.is_fixed && self.has_lost_commit(base, entrants) {
@@ -153,7 +172,7 @@ impl Epoch {
             voters,
             joining,
             command,
-            idle_from: is_idle.then(|| base.map_or(0, |it| Mark::of(it).idle_from)),
+            idle_from: is_idle.then(|| base.map_or(0, Header::idle_after)),
         };
         header
             .is_quorum(self, counted.into_iter())
@@ -169,8 +188,8 @@ impl Epoch {
             || entrants.fixed.iter().any(is_behind) && self.draft(run, base, entrants).is_none()
     }
 
-    /// Whether `base` has all that a fence has told, in the epoch that took it away. A quorum of rovers need not.
-    fn has_left_fence(&self, base: Option<&Header>, rovers: &[Entrant]) -> bool {
+    /// Whether `base` has all that a fence has told, if this epoch took one away. A quorum of rovers need not.
+    pub(crate) fn has_left_fence(&self, base: Option<&Header>, rovers: &[Entrant]) -> bool {
         let named = base
             .and_then(|it| it.command)
             .filter(|it| number_of(it.serial) == self.number);
@@ -179,7 +198,8 @@ impl Epoch {
             rovers.iter().any(|it| it.has_committed && is_since(it))
         };
         let version = base.map(|it| self.version(it));
-        version.is_some_and(|it| it.is_current)
+        self.floor == self.oldest_voters()
+            || version.is_some_and(|it| it.is_current)
             || named.is_some_and(has_committed)
             || rovers.iter().filter(|it| it.snapshot <= version).count() == self.ids().count()
     }

@@ -36,8 +36,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Entrant, Entrants, Epoch, Header, Version};
-use crate::snapshot::count;
+use super::{Disk, Entrant, Entrants, Epoch, Header, Version};
 use crate::{Run, StationId};
 
 /// What a voter records of the last proposal that it has saved. The default is that of one which has saved none.
@@ -51,20 +50,6 @@ pub struct Mark {
     pub idle_from: Run,
 }
 
-/// What a voter knows of its own votes. It is sound again once it has saved a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Disk {
-    /// It holds the proposal of its mark, or a newer one.
-    Sound,
-    /// It has lost that proposal, and has only the mark.
-    Behind {
-        /// As in the mark. It is 0 if no vote of this station matters.
-        idle_from: Run,
-    },
-    /// Its mark is lost, or is that of a copy, whose original may have voted since.
-    Unmarked,
-}
-
 /// On the air a mark goes by its age, and this one stands for no vote that matters.
 const NEVER: u16 = u16::MAX;
 
@@ -73,7 +58,7 @@ impl Mark {
     pub fn of(header: &Header) -> Mark {
         Mark {
             saved: Some((header.epoch, header.run)),
-            idle_from: header.idle_from.unwrap_or(header.run + 1),
+            idle_from: header.idle_after(),
         }
     }
 
@@ -128,7 +113,7 @@ impl Disk {
         match self {
             Disk::Sound => true,
             Disk::Behind { idle_from } => {
-                idle_from <= count(base.filter(|it| it.is_current).map(|it| it.run))
+                idle_from <= base.filter(|it| it.is_current).map_or(0, |it| it.run + 1)
             }
             Disk::Unmarked => false,
         }

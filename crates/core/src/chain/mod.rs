@@ -15,7 +15,7 @@ mod operator;
 mod stored;
 
 pub use epoch::{Electorate, Epoch, Start, quorum_of};
-pub use header::{Entrant, Entrants, Header, Named, Version, may_enter};
-pub use mark::{Disk, Mark};
+pub use header::{Disk, Entrant, Entrants, Header, Named, Version, may_enter};
+pub use mark::Mark;
 pub use memberships::{Gap, Membership, Memberships};
 pub use operator::{Allowance, TooFewLeft};

@@ -55,6 +55,8 @@ pub struct Changeover {
     /// Whether the operator has given the pending epoch to this very station. It then hands that in whenever the
     /// root lacks it, until it is in force or beaten.
     pub is_handed: bool,
+    /// Whether the pending epoch is only in memory. The station then casts no vote for it, which a restart would forget.
+    pub is_unsaved: bool,
     /// Whether only the operator says that it is committed. The station then passes it on as a command.
     pub is_only_vouched: bool,
     /// The number of a theft that it has given up for a rival.
@@ -106,6 +108,7 @@ impl Changeover {
             was_told: false,
             awaits_epoch: false,
             is_handed: false,
+            is_unsaved: false,
             is_only_vouched: false,
             dropped_theft: None,
             contact: Contact::default(),
@@ -277,7 +280,7 @@ impl Changeover {
             first_run: epoch.first_run,
             last_run: epoch.last_run,
             // No relay could vote in such an epoch, so none needs its keys.
-            has_keys: pending.has_keys || ends_fence,
+            has_keys: pending.has_keys && !self.is_unsaved || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
                 || self.is_handed

@@ -98,7 +98,8 @@ impl TableHistory {
         layouts.retain(|it| it.0 == parent.number);
         self.layouts = [last.layouts.clone(), layouts].concat();
         let mut rovers = parent.rovers.iter().zip(child.rovers.iter());
-        let is_kept = matches!(old, ParentsKey::Operator(old) if old == new) && rovers.all(|(was, is)| was.is_none() || was == is);
+        let is_kept = matches!(old, ParentsKey::Operator(old) if old == new)
+            && rovers.all(|(was, is)| was.is_none() || was == is);
         match last.start.map(|it| it.1) {
             Some(before) if is_kept => salt = before,
             before => self.links.push(erasing_stack(|| {

@@ -141,7 +141,7 @@ impl Node {
             carrier.hold_snapshot(snapshot.clone());
             self.account.take_snapshot(snapshot.clone());
         }
-        let mut decided = None;
+        let (mut decided, lapsed) = (None, carrier.last_report().and_then(|it| it.lapsed));
         match proposal.as_deref().filter(|_| is_decided) {
             Some(proposal) => {
                 decision
@@ -155,6 +155,7 @@ impl Node {
                         proposal,
                         decision,
                         memos,
+                        lapsed,
                     });
                 }
             }

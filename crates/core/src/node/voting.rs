@@ -87,7 +87,7 @@ impl Node {
         store: &dyn Store,
         has_run: bool,
     ) -> Result<(), StoreError> {
-        let blank = || Record::Mark.encode(&crate::layout::MarkRecord::default());
+        let blank = || Record::Mark.encode(&crate::storage::voter::MarkRecord::default());
         let mark = store.get(Record::Mark)?.or((!has_run).then(blank));
         self.recall_mark(mark.as_deref());
         self.pass_on_replica(load::<Vec<u8>>(store, Record::Replica)?.as_deref());

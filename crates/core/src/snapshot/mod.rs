@@ -42,6 +42,7 @@ pub(crate) use self::enclosed::Enclosed;
 pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;
 pub(crate) use self::orders::Bundle;
+pub use self::proposal::Wait;
 pub(crate) use self::proposal::{Papers, Proposal, WhyNot};
 pub(crate) use self::replica::{Inputs, Replica};
 pub(crate) use self::row_cipher::RowCipher;

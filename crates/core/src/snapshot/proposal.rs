@@ -12,7 +12,7 @@ use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
 use crate::chain::{Entrant, Named};
-use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId, Wait};
+use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
 /// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
 /// of an owner. One that is missing can cost an `unknown`.
@@ -45,6 +45,20 @@ pub(crate) struct Papers<'a> {
     pub bundles: &'a [(StationId, Bundle)],
     /// In ascending order.
     pub relays_down: &'a [StationId],
+}
+
+/// What the voters wait for, when too many of them have lost what they saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The run from which a forced vote would go on.
+    pub newest: Option<Run>,
+    /// Any station that holds this run, or a later one, would be enough. None if too few voters have marks, or if they were
+    /// a fence that is gone.
+    pub wanted: Option<Run>,
+    /// How many of the voters that entered have no mark.
+    pub unmarked: usize,
+    /// The first few of the stations that did not enter: on a fence the fixed ones, and otherwise the rovers.
+    pub absent: Vec<StationId>,
 }
 
 /// Why there is no proposal.

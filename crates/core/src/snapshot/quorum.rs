@@ -3,9 +3,9 @@
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use super::{Caveat, Entry, Head, Snapshot, Version, WhyNot, count};
+use super::{Caveat, Entry, Head, Snapshot, Version, Wait, WhyNot, count};
 use crate::chain::{Disk, Electorate, Entrant, Entrants};
-use crate::{Fleet, Run, StationId, Wait};
+use crate::{Fleet, Run, StationId};
 
 /// The most stations that a report names.
 const MOST_AWAITED: usize = 16;
@@ -102,7 +102,8 @@ impl Snapshot {
         let newest = holders.map(|it| it.snapshot).fold(version, Option::max);
         // A newer snapshot may have other voters, so only its draft can show that there are too few.
         let has_quorum = is_enough(&Vec::from_iter(entered.iter().map(|it| it.id)));
-        if !has_quorum || is_enough_on(newest) {
+        let awaits_all = newest == version && !link.has_left_fence(self.header(), all.rovers);
+        if !has_quorum || is_enough_on(newest) && !awaits_all {
             return match newest > version {
                 true => WhyNot::NeedsSnapshot,
                 false => WhyNot::NoQuorum,
@@ -115,10 +116,16 @@ impl Snapshot {
         let is_current = true;
         let stations = (link.fixed.iter().map(|it| it.0)).chain(link.ids().filter(|_| !is_fenced));
         let is_absent = |id: &StationId| heard.binary_search_by_key(id, |it| it.id).is_err();
+        // A fence whose vote is forced waits only for a rover that knows of its commit.
+        let kept = all
+            .rovers
+            .iter()
+            .filter(|it| it.has_committed || !is_fenced);
+        let kept = all.fixed.iter().chain(kept).map(|it| it.snapshot);
         WhyNot::Awaits(Wait {
-            newest: newest.map(|it| it.run),
+            newest: kept.fold(version, Option::max).map(|it| it.run),
             wanted: (marks.into_iter())
-                .find(|&run| is_enough_on(Some(Version { is_current, run }))),
+                .find(|&run| !awaits_all && is_enough_on(Some(Version { is_current, run }))),
             unmarked: entered
                 .iter()
                 .filter(|it| it.disk == Disk::Unmarked)

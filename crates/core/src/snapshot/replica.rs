@@ -136,6 +136,29 @@ impl Replica {
         (self.entries(run, rows).iter().map(|it| it.1.entry.snapshot)).max()?
     }
 
+    /// A run that some of these `rows` name as their last commit, though this snapshot counts none of their rovers in it
+    /// or since. Mostly they were excluded. But one that was counted then knows that the run is undone.
+    pub fn lapsed_commit(&self, run: Run, rows: &[(StationId, &[u8])]) -> Option<Run> {
+        let mut commits =
+            Vec::from_iter(self.entries(run, rows).iter().filter_map(|(alias, it)| {
+                let committed = it
+                    .entry
+                    .committed
+                    .filter(|&it| Some(it) <= self.snapshot().run())?;
+                Some((
+                    committed,
+                    self.snapshot().rows.run(*alias) < Some(committed),
+                ))
+            }));
+        commits.sort_unstable();
+        let lapsed = commits
+            .chunk_by(|a, b| a.0 == b.0)
+            .filter(|it| it.iter().all(|it| it.1));
+        lapsed
+            .min_by_key(|it| core::cmp::Reverse(it.len()))
+            .map(|it| it[0].0)
+    }
+
     /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
         (self.snapshot()).rovers_needed(&self.sealed, run, &self.under_like_ids(run, rows))

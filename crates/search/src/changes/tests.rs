@@ -132,8 +132,9 @@ fn a_command_is_named_and_committed_only_by_a_quorum_that_it_keeps() {
         });
         (0..2).for_each(|_| world.play_period(|_| {}));
         let last = last_commit(&world, via);
-        assert_eq!((last.epoch, last.command), (0, None));
-        assert!(is_lost_in_mid_run || last.run == 4, "no run waits for it");
+        assert_eq!((last.epoch, last.begins()), (0, None));
+        assert_eq!(last.command.is_some(), is_lost_in_mid_run);
+        assert_eq!(last.run, 4, "no run waits for it");
         assert_eq!(world.faults, [""; 0]);
     }
 }

@@ -254,6 +254,9 @@ impl Fleet {
         let old = std::mem::replace(&mut self.0[id].store, backup.clone());
         if own_entry == Kept {
             self.0[id].store.take_log(&old);
+        } else if let Some(mark) = backup.0.get(&quiet_mesh_core::Record::Mark) {
+            // It is an image of the whole disk.
+            self.0[id].mark = Some(mark.clone());
         }
     }
 

@@ -495,5 +495,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "2828689a79ca4452");
+    assert_eq!(&frames.finalize().to_hex()[..16], "392379b2ccc6423e");
 }

@@ -121,10 +121,16 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
 
 #[test]
 fn a_rover_reports_a_run_that_images_of_every_relay_have_undone_overnight() {
-    for is_put_back in [false, true] {
+    for (is_put_back, others) in [
+        (false, 0..0),
+        (true, 0..0),
+        (false, 1..ROVERS),
+        (true, 1..ROVERS),
+    ] {
         let (mut sim, relays) = fence();
         let image = |&id: &StationId| (id, sim[id].store.clone(), sim[id].mark.clone());
         let images = Vec::from_iter(relays.iter().filter(|_| is_put_back).map(image));
+        shift(&mut sim, 0..1);
         add(&mut sim, 0, 5);
         let counted = sim.play_run(&mut ());
         shift(&mut sim, 0..0);
@@ -133,6 +139,7 @@ fn a_rover_reports_a_run_that_images_of_every_relay_have_undone_overnight() {
             sim[id].mark = mark;
             restart_with(&mut sim, id, store);
         }
+        shift(&mut sim, others);
         (0..3).for_each(|_| _ = sim.play_run(&mut ()));
         shift(&mut sim, 0..1);
         let run = sim.play_run(&mut ());
@@ -250,6 +257,8 @@ fn a_relay_enters_and_votes_only_for_what_it_has_saved() {
             (census(&mut sim), stall(&sim, 0)),
             (None, Some(Stall::TooFewRelays))
         );
+        let down = sim[0].node.last_report().unwrap().relays_down.clone();
+        assert_eq!(down.unwrap(), relays[..=spare]);
     }
 }
 

@@ -49,6 +49,9 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         super::recovery::alarm(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),
+        (state.fence.as_ref().map(|it| it.lastingly_mute).filter(|&it| it > 0)).map(|count| {
+            format!("{count} of the relays are on the air and cast no vote, as when their disks fail: their own alarms say why")
+        }),
         (state.has_lost_store && state.node.status().recovering).then(|| {
             "state/store.redb was missing when the station started: it will recover from its log \
              and the mesh"

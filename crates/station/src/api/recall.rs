@@ -55,6 +55,7 @@ fn recall_fence(shared: &Shared, outcome: &Outcome) -> Option<()> {
         outcome.run,
         layout?,
         unheard,
+        0,
     )?);
     Some(())
 }

@@ -19,6 +19,9 @@ pub(super) fn alarm(state: &State) -> Option<String> {
         Some(run) => format!(
             "too many {voters} have lost what they saved. Runs wait for any station that holds run {run}, or a later one"
         ),
+        None if wait.unmarked == 0 => {
+            "the fence has been taken away, and any rover may hold its last run. Runs wait for every rover".to_owned()
+        }
         None => format!(
             "{} {voters} have no record of their last vote. If their folders were moved, stop each and run \
              `quiet-mesh bind --moved`. Otherwise runs wait for a quorum that has such a record, or for every station",

@@ -84,6 +84,9 @@ pub(super) fn step(
         }
         let epoch = shared.lock().identity.path.clone();
         let unsaved = epochs::save(&epoch).err();
+        let pending = shared.lock().pending.clone();
+        // Until this succeeds the station does not say that it holds that epoch.
+        pending.iter().for_each(|it| drop(epochs::save(&it.path)));
         let mut records = prepared.write().into_iter().flatten();
         let mark = records.find(|it| it.0 == Record::Mark);
         let mark = mark.map(|it| Record::Mark.decode(&it.1).expect("the node has encoded it"));

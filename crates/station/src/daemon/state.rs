@@ -17,7 +17,7 @@ use super::former::{Former, StepBack};
 use super::saves::{Save, Saves};
 use super::silence::Silence;
 use super::timekeeper::{Reading, RunStart};
-use crate::fleet::{Identity, ShutOut};
+use crate::fleet::{Identity, ShutOut, unsaved};
 
 /// The most notifications that wait for a blocked API thread.
 const MAX_NOTIFICATIONS: usize = 2048;
@@ -84,6 +84,9 @@ pub(crate) struct FenceNews {
     pub unheard: Vec<StationId>,
     /// Whether a relay has gone unheard twice in a row.
     pub needs_mending: bool,
+    /// How many voters were heard and did not enter: in that run, and in the one before too.
+    mute: usize,
+    pub lastingly_mute: usize,
 }
 
 impl FenceNews {
@@ -93,6 +96,7 @@ impl FenceNews {
         run: Run,
         layout: &Arc<Layout>,
         unheard: Vec<StationId>,
+        mute: usize,
     ) -> Option<Self> {
         let was_unheard = |id: &_| before.is_some_and(|it| it.unheard.binary_search(id).is_ok());
         before.is_none_or(|it| it.run < run).then(|| FenceNews {
@@ -100,6 +104,8 @@ impl FenceNews {
             layout: layout.clone(),
             needs_mending: unheard.iter().any(was_unheard),
             unheard,
+            mute,
+            lastingly_mute: before.map_or(0, |it| it.mute.min(mute)),
         })
     }
 }
@@ -257,6 +263,10 @@ impl State {
     }
 
     pub(super) fn follow_changes(&mut self) {
+        self.changes.is_unsaved = self
+            .pending
+            .as_ref()
+            .is_some_and(|it| unsaved::has(&it.path));
         self.changes.follow(&mut self.node);
         if !self.chores.is_taking_announcement {
             self.chores.announcements = self.changes.take_heard(&mut self.node);
@@ -273,7 +283,10 @@ impl State {
 
     fn fence_news(&self) -> Option<FenceNews> {
         let (layout, report) = (self.identity.fleet.fence()?, self.node.status().last_run?);
-        FenceNews::after(self.fence.as_ref(), report.run, layout, report.relays_down?)
+        let (down, voters) = (report.relays_down?, self.identity.fleet.link().voters());
+        let heard = voters.filter(|it| down.binary_search(it).is_err()).count();
+        let mute = heard.saturating_sub(report.relays_heard.unwrap_or(heard));
+        FenceNews::after(self.fence.as_ref(), report.run, layout, down, mute)
     }
 
     fn time_run(&mut self, Reading { time, start, .. }: Reading) {

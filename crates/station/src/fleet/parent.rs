@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use quiet_mesh_core::{Catalog, Keys, LEAVES, Run, Site, abridge};
 
-use super::{Identity, epochs};
 use super::announcement::OperatorKey;
 use super::given::Given;
 use super::old_history::OldHistory;
@@ -15,6 +14,7 @@ use super::operator::OperatorFolder;
 use super::roster::Roster;
 use super::succession::RosterChanges;
 use super::turn::{Turn, erase_unfinished};
+use super::{Identity, epochs};
 use crate::{Folder, first_run};
 
 /// The folder that the operator has named, and the same fleet's in it, around it and beside it.
@@ -225,7 +225,12 @@ impl Parent {
 
     /// Whether the next epoch can open the table that the relays hold. With no operator key that takes the row key
     /// from a rover's folder: the `given` one, or any among the operator's `folders`.
-    pub fn find_row_key(&mut self, given: Option<&Folder>, folders: &OperatorFolders, catalog: &Catalog) -> bool {
+    pub fn find_row_key(
+        &mut self,
+        given: Option<&Folder>,
+        folders: &OperatorFolders,
+        catalog: &Catalog,
+    ) -> bool {
         if self.roster.fence.is_none() || self.key().is_ok() {
             return true;
         }
@@ -238,7 +243,10 @@ impl Parent {
                 && identity.fleet.is_rover(identity.id());
             has_it.then(|| Some(identity.open_keys().ok()?.1))?
         };
-        let entries = (folders.all.iter()).flat_map(|it| fs::read_dir(it.path())).flatten().flatten();
+        let entries = (folders.all.iter())
+            .flat_map(|it| fs::read_dir(it.path()))
+            .flatten()
+            .flatten();
         let kept = entries.map(|it| Folder::new(it.path()));
         self.rovers_keys = given.cloned().into_iter().chain(kept).find_map(keys_in);
         self.rovers_keys.is_some()

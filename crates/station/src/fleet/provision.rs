@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Fork, Keys, LEAVES, ParentsKey, Ratchet, Role, Salts, ScheduleKind, Site, StationId, insecure_secret,
-    operator_secret,
+    Fork, Keys, LEAVES, ParentsKey, Ratchet, Role, Salts, ScheduleKind, Site, StationId,
+    insecure_secret, operator_secret,
 };
 use rayon::prelude::*;
 use zeroize::Zeroizing;

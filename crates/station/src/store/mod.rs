@@ -43,6 +43,8 @@ pub struct DiskStore {
     writer: Mutex<Writer>,
     /// A fault that no later write can mend.
     condemned: OnceLock<Fault>,
+    /// Whether it has found a file that an earlier release had last written.
+    pub(crate) was_converted: bool,
     /// Why the log lacks the last write.
     log_error: Mutex<Option<String>>,
 }

@@ -64,7 +64,8 @@ impl DiskStore {
             )
         });
         let ((store_file, found), (log_store_file, log, damage)) = (store?, log);
-        let store = Self::of(store_file, found, identity.fleet_id(), |file| {
+        let has_file = !matches!(found, Found::Nothing);
+        let mut store = Self::of(store_file, found, identity.fleet_id(), |file| {
             let is_older = |file| start_of(file).map(|it| is_older_store(&it));
             if file.map(is_older).transpose()? == Some(false) {
                 return Err(no_store().into());
@@ -86,6 +87,7 @@ impl DiskStore {
         if let Some(converted) = upgraded(&store.view().store, identity)? {
             *store.view.write().expect(NO_PANIC) = View::of(converted.into());
             store.writer().store.tip = None;
+            store.was_converted = has_file;
         }
         let old_log = match &log {
             Ok(Found::Frames(log)) if log.get(FORMAT).map_err(of_log)?.is_none() => {
@@ -94,6 +96,7 @@ impl DiskStore {
             _ => None,
         };
         let is_converted = old_log.is_some();
+        store.was_converted |= is_converted;
         let log = old_log.map_or(log, |it| {
             it.map(|it| Found::Frames(it.into())).map_err(of_log)
         });
@@ -201,6 +204,7 @@ impl DiskStore {
             view: View::of(store.into()).into(),
             writer: writer.into(),
             condemned: Default::default(),
+            was_converted: false,
             log_error: Default::default(),
         })
     }

@@ -50,13 +50,12 @@ pub fn first_mark(
 ) -> Option<MarkRecord> {
     let lineage = match store.get(Record::Log).ok()? {
         Some(bytes) => Record::Log.decode(&bytes).ok()?,
-        // A rover's first start saves only an empty snapshot.
-        None if fleet.is_rover(id) => store
-            .get(Record::Snapshot)
-            .ok()?
-            .map(|_| Lineage::default())?,
         None => Lineage::default(),
     };
+    // A rover's first start saves an empty snapshot, so one that knows of none has lost its store.
+    if fleet.is_rover(id) && lineage.newest_snapshot.is_none() {
+        store.get(Record::Snapshot).ok()??;
+    }
     let mut last = lineage.newest_snapshot;
     if traces.has_fence_voted && fleet.index_of(id).is_some() {
         let replica = store.get(Record::Replica).ok()??;

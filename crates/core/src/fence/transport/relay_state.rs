@@ -24,6 +24,8 @@ pub(super) struct Preface {
     pub relays_heard: usize,
     /// Whether every fixed station that entered has a sound disk.
     pub are_disks_sound: bool,
+    /// How long ago the [lapsed commit](Replica::lapsed_commit) was, or 0.
+    pub lapsed_age: u16,
     /// The key of the newest snapshot that a rover has named. No older one is then handed in.
     pub newest_named: u64,
     pub asks: Vec<Ask>,
@@ -243,6 +245,8 @@ impl Drafter for RelayState {
             rovers_heard: rows.len(),
             relays_heard,
             are_disks_sound: fixed.iter().all(|it| it.disk == Disk::Sound),
+            lapsed_age: (self.replica.lapsed_commit(run, &rows))
+                .map_or(0, |it| (run - it).try_into().unwrap_or(0)),
             newest_named: key_of(self.replica.newest_named(run, &rows)),
             asks: gather.asks().collect(),
             has_deliveries: self.has_deliveries,
@@ -293,6 +297,13 @@ impl Drafter for RelayState {
             (self.replica.rovers_needed(run, &rows), self.fleet.quorum());
         let lacks_relays =
             stall == Stall::TooFewRovers && (rovers_needed == 0 || relays_heard < relays_needed);
+        if lacks_relays {
+            // One that answers the roll call and cannot save is of no more use than one that is off.
+            let has_entered = |id: &StationId| fixed.binary_search_by_key(id, |it| it.id).is_ok();
+            down.extend(link.voters().filter(|it| !has_entered(it)));
+            down.sort_unstable();
+            down.dedup();
+        }
         let report = RunReport {
             stall: Some(if lacks_relays {
                 Stall::TooFewRelays

@@ -175,6 +175,8 @@ impl Round {
             self.report.relays_heard = Some(preface.relays_heard);
             self.report.relays_down = down;
         }
+        self.report.lapsed = (self.report.run.checked_sub(preface.lapsed_age.into()))
+            .filter(|_| preface.lapsed_age > 0);
         self.report.are_disks_sound = preface.are_disks_sound;
         let (fence, run) = (self.fleet.fence()?.fence(), self.report.run);
         self.report.batteries =

@@ -332,7 +332,7 @@ impl Keeper {
             return Ok(());
         };
         let is_undone = |&it: &Run| it < run && Some(it) > sight.after.min(sight.row.name.run);
-        outcome.undone = self.log.row.run.filter(is_undone);
+        outcome.undone = (self.log.row.run.filter(is_undone)).or(outcome.undone);
         if let Some(first) = self.unproven_from.take() {
             self.log.prove_times_from(first, edit)?;
         }

@@ -1,0 +1,73 @@
+# A voter's mark
+
+[The rule and its argument](../crates/core/src/chain/mark.rs) are beside the code. This entry says why it replaced the rules of [relays that vote](relays-that-vote.md).
+
+## The problem
+
+Safety needs one fact of a voter that has lost its store: the last run that it voted for. Release 0.15.0 worked that out from the run of its keys, the fleet's rest, the floor, a note of an earlier loss that lay in the lost files themselves,
+and an unsynced note beside its link estimates. Where that gave too late a run, the rules had excuses: all relays present, all rovers present, a snapshot that was not current.
+
+Independent tests then [undid committed runs in eleven ways](bugs/guessed-votes-undid-runs.md), each through one of the five facts or one of the excuses. The same guesses [stopped sound fleets](bugs/recoveries-waited-for-every-rover.md) until every rover was on.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Mend each guess | Not built. Raising the bound cured one history and left its neighbour, and nothing said that the list was complete |
+| A voter that is behind never counts | Not built. Safe, but with a quorum behind only `force` goes on |
+| The mark in the file of link estimates | Not built. That is long, is written after the run, and may be dropped |
+| The mark is the last run that the voter saved | Relays save every run of the night and rovers none, so no rover could end a recovery in the morning |
+| The mark is the last run with rovers that it saved itself | The model undoes a run. An idle commit ends the time in which the 5% are counted, and must so mend an image's mark |
+| **The last run with rovers or a change, ancestors included, synced in its own file** | Chosen. An idle header says since when its line has been idle, so the mark follows from the header alone |
+
+A mark is replaced, and not raised. Every proposal has every earlier commit, and a voter that kept the greater would wait for a run that the fleet has passed over.
+
+## The sync
+
+A save has time for two syncs, and the mark would have been a third. So the vote now follows the store and the mark, and the log's second copy comes after it. A relay that cannot write that copy votes, which it did not before: the mark shows what a lost store held.
+The file is two pages, written in place by turns, so a power cut that tears one on every relay at once leaves the other. A torn page could also be a later mark that has rotted. So the station then takes the store's own copy if that is later than the whole page, and otherwise has none.
+
+With no fence a rover's vote now waits for the mark in place of the second copy. Rovers on a fence, and so the firmware, write none.
+
+## Moved or restored
+
+A folder that was moved and one from a backup have the same bytes, and the fleet hears the same from both: an absent rover may have committed the runs in between. So `bind` asks.
+
+| With no answer | Verdict |
+|---|---|
+| Trust it | A backup of a quorum undoes runs |
+| Guess from the path, or from whether the old folder is gone | A restore to a new machine looks just like a move |
+| Refuse | It breaks scripts for no gain in safety |
+| **Bind it, and do without the mark** | Chosen. The mark stays in the file, so `bind --moved` can still be said once the alarm asks for it |
+
+If neither the folder nor the machine has changed, `bind` asks nothing, since a plain start would have trusted it too.
+
+## Forcing
+
+An era gives up earlier votes. Release 0.15.0 read that from "the snapshot is older than the floor", but ordinary changes raise the floor too. Now a true mark from before the floor is void, which is safe under any floor, since the floor's own commit has marked a quorum.
+A voter with no mark is let off only in the very epoch that was forced, and only if it was up before that epoch's first run. It then records a blank mark. So a backup that is restored after the force is not let off again.
+
+## Wrong guesses
+
+- **The mark makes the note of epochs that came in time needless.** The model of the chain undid a run in 9 million states. Two rovers enter run F in the old epoch, lose their stores, and enter another run F in the new one, later in the same period. They had saved nothing, so their marks were silent.
+  A voter that is behind and has not voted in its epoch now sits out its first run. That needs no file, and costs one run where the old note cost a wait for everyone.
+- **A folder with no sign of this release is one to upgrade.** An independent test undid runs in five ways through that: a wiped rover of 0.14.0, a new folder beside an early backup or on a full card, an old backup that was bound, and small files that were lost.
+  A first mark now needs proof: a first start, new hardware, or a store that this very start has converted. Only a relay with no store at all, in an epoch from before relays voted, is still taken on trust, since early releases gave relays none.
+- **The first model's cases still tested something.** Most had no rover, so all their runs had become idle and could be passed over freely. Those about disks have a rover now.
+
+## What it costs
+
+- One more sync of 4 kB for each vote, after which the second copy is off the vote's path.
+- If a voter has marked a proposal that only it had saved, and then loses its store, it waits for a later one. With three voters, who are all needed, that takes the whole roster. With 13 it takes six such voters.
+- If a quorum has lost its marks, the whole roster is needed, though a relay with the last commit is there. No rule can do better, and `fleet force` ends it.
+- A mark whose older page has rotted is as good as none, since nothing shows that the page was the older. A store that agrees with the other page could be a backup.
+- A fleet that is upgraded in the middle of a recovery has no marks for the relays that are behind.
+
+## The checks
+
+`search --disks` draws losses from the assumption's own words, which it tests by reading the simulated disks: any stores, marks and backups are lost while one station holds the last commit, beside 5% of images. Shifts leave a bare quorum and one rover on, and one rover goes off for good.
+The older search allowed many wipes only with no image and no loss at a rover, and switched every rover on before it asked for progress.
+
+The model in `crates/search/tests/voting` now calls the core's `Mark`, and puts back any earlier save. Each of these gives an undone run there: a relay taken for a witness because all are present, the rovers taken for the whole roster, a vote before its mark, a mark without ancestors, and a voter that counts with none.
+A mark before its proposal gives a stall, and so does a rule with no second clause.
+`crates/search/tests/commands.rs` checks two changes in a row beside a theft, with five controls.
