@@ -231,9 +231,11 @@ def urgent(camp: Camp, url: str) -> list[str]:
 
 def test_a_restored_camp_shows_the_messages_that_nobody_has_cleared(camp: Camp) -> None:
     url = camp.gateway("")
-    for rover, text in (2, "cleared"), (3, "stands"), (0, "own"):
+    for rover, text in (2, "cleared"), (3, "stands"), (0, "rover-0"):
         camp.run(f"order fleet/station-{rover} {text} --urgent --to 1 --key alarm-1")
-    until(lambda: camp.play() and urgent(camp, url) == ["cleared", "stands"])
+    camp.get(f'{url}orders --json {{"text":"own","key":"own","urgent":true}}')
+    until(lambda: camp.play() and "Delivered" in camp.get(url))
+    until(lambda: camp.play() and urgent(camp, url) == ["cleared", "rover-0", "stands"])
     messages = json.loads(camp.get(f"{url}console.json"))["urgent"]
     [id] = (it["id"] for it in messages if it["text"] == "cleared")
     camp.get(f'{url}orders --json {{"clear":"{id}"}}')
@@ -241,13 +243,13 @@ def test_a_restored_camp_shows_the_messages_that_nobody_has_cleared(camp: Camp) 
     def is_backed_up() -> bool:
         camp.run(f"backup {ROVER} backup")
         saved = camp.run("rovers backup", code=None)
-        return saved.count("URGENT") == 1 and "stands" in saved
+        return saved.count("URGENT") == 2 and "stands" in saved
 
     until(is_backed_up)
     camp.kill("gateway", "0", "1", "2", "3")
     shutil.rmtree(f"{ROVER}/gateway")
     camp.run(f"restore {ROVER} backup")
-    assert urgent(camp, camp.gateway("")) == ["stands"]
+    assert urgent(camp, camp.gateway("")) == ["rover-0", "stands"]
 
 
 def test_a_second_gateway_repeats_no_record_after_the_broker_has_forgotten(fenced: Camp) -> None:

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use anyhow::Result;
-use quiet_mesh_client::{CarriedOrder, RunReport, Timestamp};
+use quiet_mesh_client::{CarriedOrder, OrderId, RunReport, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -20,6 +20,9 @@ const CLEARED: &str = "clearing/";
 /// The same up to 0.15.0, under an id that later messages with the same key and text had too.
 const OLD_CLEARED: &str = "cleared/";
 
+/// The names of the urgent orders that were sent from the console. Base camp needs no alarm for those.
+const SENT: &str = "sent-urgent/";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Received {
     /// The same in each run that carries it, and at each gateway.
@@ -32,6 +35,7 @@ pub(crate) struct Received {
 #[derive(Default)]
 pub(crate) struct Inbox {
     seen: HashSet<String>,
+    sent: HashSet<(StationId, OrderId, String)>,
     pub cleared: BTreeMap<String, Timestamp>,
     /// Those that nobody has cleared, whoever they are for. In both lists the newest is first.
     pub urgent: VecDeque<Received>,
@@ -46,13 +50,13 @@ fn id_of(identity: Value) -> String {
 }
 
 impl Received {
-    /// Those of other rovers that are urgent, or for the rover that made the `report`.
+    /// Those that are urgent, and those of other rovers for the one that made the `report`.
     pub fn all_in(report: &RunReport) -> impl Iterator<Item = Received> {
         let orders = report
             .urgent()
             .chain(report.inbox().filter(|it| !it.urgent));
         orders
-            .filter(|it| it.from != report.station)
+            .filter(|it| it.urgent || it.from != report.station)
             .map(|order| Received {
                 id: id_of(json!(order.identity())),
                 order,
@@ -66,8 +70,16 @@ impl Inbox {
         let cleared = store.under::<(String, Timestamp)>(CLEARED)?;
         Ok(Inbox {
             cleared: cleared.into_iter().collect(),
+            sent: store.under(SENT)?.into_iter().collect(),
             ..Inbox::default()
         })
+    }
+
+    /// The console is about to send an urgent order, which is then cleared as it comes back.
+    pub fn expect_own(&mut self, order: (StationId, OrderId, String), store: &Store) -> Result<()> {
+        store.set(&format!("{SENT}{}", order.1), &order)?;
+        self.sent.insert(order);
+        Ok(())
     }
 
     /// Gives each clearing of an earlier release to the first message with its id, which is the one that was shown.
@@ -109,6 +121,13 @@ impl Inbox {
                 let place = list.partition_point(|it| it.heard.run > message.heard.run);
                 list.insert(place, message.clone());
             };
+            let CarriedOrder {
+                from, id, ref text, ..
+            } = message.order;
+            if self.sent.contains(&(from, id, text.clone())) {
+                let at = message.heard.at.unwrap_or_else(Timestamp::now);
+                self.cleared.entry(message.id.clone()).or_insert(at);
+            }
             if message.order.urgent && !self.cleared.contains_key(&message.id) {
                 insert(&mut self.urgent);
                 has_changed = true;

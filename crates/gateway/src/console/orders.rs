@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use quiet_mesh_client::Timestamp;
+use quiet_mesh_client::{OrderId, Timestamp};
 use quiet_mesh_core::Receipt;
 use serde_json::Value;
 
@@ -25,7 +25,7 @@ type Sent = Vec<(String, Timestamp)>;
 pub(crate) fn send(gateway: &Gateway, message: &[u8]) -> Result<Value> {
     let _turn = gateway.ordering.lock().expect("a panic ends the gateway");
     gateway.ask_the_time()?;
-    let (fleet, _) = gateway.rover()?.unwrap_or_default();
+    let (fleet, station) = gateway.rover()?.unwrap_or_default();
     let now = gateway.dates().latest().map(Receipt::since);
     // The order's age counts from now, also if the station has been off since the gateway started.
     let last = archive::read(
@@ -38,6 +38,12 @@ pub(crate) fn send(gateway: &Gateway, message: &[u8]) -> Result<Value> {
     let (requests, keys) = (&gateway.requests, &gateway.keys);
     batch.add((Kind::Order, message), Origin::default(), requests, keys)?;
     if let Some(request) = batch.new.first() {
+        if let Body::Order(order) = &request.body
+            && order.urgent
+        {
+            let own = (station, OrderId::of_key(&request.key), order.text.clone());
+            gateway.view().inbox.expect_own(own, &gateway.store)?;
+        }
         let mut sent: Sent = gateway.store.get(SENT)?.unwrap_or_default();
         sent.retain(|it| it.0 != request.key);
         sent.insert(0, (request.key.clone(), Timestamp::now()));
