@@ -192,7 +192,9 @@ def story(survey: Survey, is_away: bool) -> None:
     require(board.cuts >= 6, "the power did not fail")
 
     print(f"Shutting rover {stolen} out, over the air")
-    command("fleet", "stolen", "fleet", stolen, "--no-wait", "--via", f"fleet/station-{survey.peer}")
+    command(
+        "fleet", "stolen", "fleet", stolen, "--no-wait", "--via", f"fleet/station-{survey.peer}"
+    )
     survey.add()
     if is_away:
         command("steer", "air", "cut", survey.own)

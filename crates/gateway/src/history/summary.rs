@@ -9,7 +9,8 @@ use quiet_mesh_client::{Run, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
-use super::timeline::{Decided, Moment, Period, Timeline};
+use super::moment::Moment;
+use super::timeline::{Decided, Period, Timeline};
 use crate::loss::LASTS;
 
 #[derive(Default)]

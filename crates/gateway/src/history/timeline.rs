@@ -10,17 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::database::History;
 use super::dating::misdated;
-
-/// A run, and when it started.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Moment {
-    pub run: Run,
-    /// By the clock of the station's computer. It is not known before the first run that the station saw.
-    pub at: Option<Timestamp>,
-    /// Whether the station missed the run, so that the time follows from the runs around it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_estimated: bool,
-}
+use super::moment::Moment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Census {
@@ -82,17 +72,6 @@ impl Decided {
 
     pub(crate) fn excludes(&self, station: StationId) -> bool {
         self.excluded.binary_search(&station).is_ok()
-    }
-}
-
-impl Moment {
-    pub(crate) fn of(report: &RunReport) -> Self {
-        let (run, at, is_estimated) = (report.run, report.started_at, false);
-        Moment {
-            run,
-            at,
-            is_estimated,
-        }
     }
 }
 
