@@ -40,7 +40,7 @@ A folder that was moved and one from a backup have the same bytes, and the fleet
 | Refuse | It breaks scripts for no gain in safety |
 | **Bind it, and do without the mark** | Chosen. The mark stays in the file, so `bind --moved` can still be said once the alarm asks for it |
 
-If neither the folder nor the machine has changed, `bind` asks nothing, since a plain start would have trusted it too.
+At first `bind` asked nothing if neither the folder nor the machine had changed. An independent test then unpacked backups in place, and undid a run. So it always asks.
 
 ## Forcing
 

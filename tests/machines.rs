@@ -88,11 +88,12 @@ fn a_copied_folder_keeps_its_vote_only_if_the_operator_says_that_it_was_moved() 
         assert_eq!(said.contains("keeps its vote"), has_committed, "{said}");
         has_committed
     };
-    assert!(commits_after(""), "it has not moved");
+    assert!(!commits_after(""), "it may be a backup, put back in place");
+    assert!(commits_after("--moved"));
     std::fs::rename(dir.join("fleet/station-0"), dir.join("original")).unwrap();
     dir.copy("original", "fleet/station-0");
     let answers = ["", "", "--moved", "", "--restored", "--moved"].map(commits_after);
-    assert_eq!(answers, [false, false, true, true, false, false]);
+    assert_eq!(answers, [false, false, true, false, false, false]);
 }
 
 #[test]

@@ -34,10 +34,7 @@ impl Bind {
             (self.moved.then_some(Arrival::Moved)).or(self.restored.then_some(Arrival::Restored));
         let has_mark = bind_to_this_machine(&Folder::new(&self.folder), catalog, given, ask)?;
         let vote = match (has_mark, given) {
-            (true, Some(_)) => "It keeps its vote",
-            (true, None) => {
-                "It keeps its vote. If its files were put back from a backup, say so with --restored"
-            }
+            (true, _) => "It keeps its vote",
             (false, Some(_)) => "It counts toward no quorum until it has caught up",
             (false, None) => {
                 "It counts toward no quorum until it has caught up. If it is no backup, and the station has not \

@@ -152,7 +152,7 @@ pub enum Arrival {
 
 /// Binds the stopped station in `folder` to this machine. The caller vouches that it will run on no other.
 ///
-/// Unless the `arrival` is given, it must `ask` about a folder that is not where it last ran. With no answer the
+/// Unless the `arrival` is given, it must `ask`, since a backup can be put back in place. With no answer the
 /// station does without its mark, but a later call can still say that it was moved. Returns whether it has its mark.
 pub fn bind_to_this_machine(
     folder: &Folder,
@@ -169,10 +169,7 @@ pub fn bind_to_this_machine(
         .latest()
         .and_then(|it| it.home)
         .or(last_home.filter(|_| !mark.is_lost()));
-    let has_stayed =
-        marked_home == Some(birth ^ last.move_id) && machine.has_serials_of(&last.machine);
     let arrival = match arrival {
-        None if has_stayed => Some(Arrival::Moved),
         None => ask()?,
         given => given,
     };

@@ -98,11 +98,6 @@ impl Machine {
         Ok(machine)
     }
 
-    /// Whether both show the very same serials, or with none the same boot.
-    pub fn has_serials_of(&self, other: &Machine) -> bool {
-        self.serials == other.serials && (!self.serials.is_empty() || self.boot == other.boot)
-    }
-
     fn add(&mut self, kind: &str, serial: Option<String>) {
         if let Some(serial) = serial {
             self.serials.entry(kind.into()).or_default().insert(serial);
