@@ -43,12 +43,12 @@ pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_sta
 pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use carrier::report::{RunReport, Stall};
 pub use chain::{Allowance, quorum_of};
-pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
+pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, RunTimes, insecure_secret, operator_secret};
 pub use crypto::ratchet::Ratchet;
 pub use crypto::readers::Readers;
 pub use crypto::rows::ParentsKey;
-pub use crypto::salts::Salts;
+pub use crypto::salts::{Leaf, Salts};
 pub use crypto::seal::Seal;
 pub use crypto::secrets::Secrets;
 pub use crypto::square::Square;

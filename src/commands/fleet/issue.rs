@@ -8,6 +8,7 @@ use quiet_mesh_station::{OperatorFolders, note_in_force};
 use super::apart::sign_theft;
 use super::field::Change;
 use super::outcome::{Outcome, Stage};
+use super::prospects::void_twins;
 use super::request;
 use super::step::{Look, Step, can_be_beaten};
 use super::thefts::Thefts;
@@ -148,6 +149,8 @@ fn see_through(
     }
     if outcome.stage == Stage::InForce {
         (outcome.new_folders()).for_each(|it| note_in_force(&it.1, outcome.roster.epoch));
+        (outcome.request.asked.iter())
+            .try_for_each(|it| void_twins(&outcome.roster, it, folders))?;
     }
     (outcome.folder.iter()).try_for_each(|it| request::note_told(it))?;
     Ok(true)

@@ -14,6 +14,7 @@ mod issue;
 mod kept;
 mod outcome;
 mod places;
+mod prospects;
 mod provision;
 mod rekey;
 mod repeats;

@@ -13,8 +13,8 @@ use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::field::Target;
+use super::prospects::prospects;
 use super::request::Request;
-use super::step::prospects;
 use super::thefts::Thefts;
 use super::via::{Footing, Via};
 use super::waiting::await_turn;

@@ -6,19 +6,19 @@
 //! 4. Whatever is signed also shuts out all that is listed as stolen.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use anyhow::Result;
 use quiet_mesh_core::{Serial, StationId};
-use quiet_mesh_station::{Folder, OperatorFolder, OperatorFolders, Roster};
+use quiet_mesh_station::{OperatorFolder, OperatorFolders, Roster};
 
 use super::draft::Draft;
 use super::field::Change;
 use super::handover::{finish_last, hand_over, has_never_left, note_displaced};
 use super::outcome::{Outcome, Stage};
+use super::prospects::{prospects, void_folders};
 use super::repeats::{earlier, in_force, is_done, name_by_ids};
 use super::request::Request;
-use super::rounds::{check_no_round_waits, open_rounds};
+use super::rounds::check_no_round_waits;
 use super::thefts::Thefts;
 use super::via::{Footing, Via};
 
@@ -221,16 +221,6 @@ impl<'a> Look<'a, '_> {
     }
 }
 
-/// The epoch in force, and every known one that can still follow it, whether or not the station holds that.
-pub(super) fn prospects(via: &Via, folders: &OperatorFolders) -> Result<Vec<Roster>> {
-    let last = &via.parent.roster;
-    let made = (folders.all().iter().map(|it| &it.roster))
-        .filter(|it| it.epoch > last.epoch && it.follows(last) && !via.is_too_late_for(it));
-    let rounds = open_rounds(last, folders)?.into_iter().map(|it| it.0);
-    let known = [last].into_iter().chain(&via.pending).chain(made);
-    Ok(known.cloned().chain(rounds).collect())
-}
-
 fn tell(outcome: Outcome) -> Step {
     Step::Tell(Box::new(outcome))
 }
@@ -274,20 +264,4 @@ fn passed_over(via: &Via, folders: &OperatorFolders) -> Option<String> {
             last.path().display()
         )
     })
-}
-
-/// Erases the stations' folders of an epoch that has `lost`, and says so if it had any.
-fn void_folders(lost: &OperatorFolder) -> Result<Option<String>> {
-    let new = lost.roster.new_hardware();
-    for folder in new.iter().map(|&id| Folder::of(lost.path(), id)) {
-        if folder.path().exists() && !folder.has_started() {
-            fs::remove_dir_all(folder.path())?;
-        }
-    }
-    Ok((!new.is_empty()).then(|| {
-        format!(
-            "Epoch {} never took force, so the folders that it made are void. Erase any that have gone to hardware, and use these.",
-            lost.roster.epoch
-        )
-    }))
 }

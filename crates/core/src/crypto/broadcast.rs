@@ -17,13 +17,10 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::keys::Key;
-use super::salts::{Salt, Salts};
+use super::salts::{Leaf, Salt, Salts};
 use super::seal::Cipher;
 use super::stack::without_traces;
 use crate::TAG_LEN;
-
-/// A place in the tree. Each piece of hardware gets its own, and none is given twice.
-pub type Leaf = u16;
 
 const DEPTH: usize = 14;
 const NEXT_EPOCH: &[u8] = b"next epoch";

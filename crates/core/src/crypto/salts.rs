@@ -7,7 +7,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Leaf, Serial};
+use crate::basics::serial::Serial;
+
+/// A place in the key tree. Each piece of hardware in one line of epochs gets its own.
+pub type Leaf = u16;
 
 pub(super) type Salt = [u8; 4];
 

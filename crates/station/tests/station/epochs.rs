@@ -51,7 +51,7 @@ pub fn announce(site: &mut Site, first_run: Run) {
 
 /// Gives every station an epoch that begins a season with `first_run`.
 pub fn announce_season(site: &Site, mut next: Roster, first_run: Run) {
-    next.first_run = first_run;
+    (next.first_run, next.class.period_s) = (first_run, site.roster.class.period_s);
     let changes = RosterChanges {
         new_season: true,
         ..Default::default()
