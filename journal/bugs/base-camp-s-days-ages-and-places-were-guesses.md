@@ -12,6 +12,6 @@
 | A record was mapped where its rover had driven to | It had the position of its last byte | It has that of the run in which it was filed. A place says whether the rover had a clock then |
 | A secret's file with a space or a byte-order mark locked everyone out | Only the line's end was dropped | Both are |
 
-**Left.** A computer whose clock is wrong from the first run on, or that steps ahead for good, is believed. With a real radio a run's number gives its time, but the history does not know the calendar, and a virtual clock has none.
+**Left.** A computer whose clock is wrong from the first run on, or that steps ahead for good, is believed. With a real radio a run's number gives its time, but the history does not know the calendar, and a virtual clock has none. `known_issue_no_day_is_exact_after_a_clock_has_stepped_ahead_for_good` shows it.
 
 **Tests.** `no_day_is_exact_that_a_wrong_clock_or_an_unseen_season_may_have_changed`, `a_stretch_that_is_out_of_step_is_found_…`, `test_a_report_has_the_fix_of_its_own_run_and_a_record_that_of_its_filing`, `test_a_secret_s_file_may_have_a_mark_and_spaces`, `test_what_a_client_has_posted_ages_whatever_the_clock_does`.

@@ -248,6 +248,19 @@ fn no_day_is_exact_that_a_wrong_clock_or_an_unseen_season_may_have_changed() -> 
 }
 
 #[test]
+#[should_panic(expected = "the step is believed")]
+fn known_issue_no_day_is_exact_after_a_clock_has_stepped_ahead_for_good() {
+    let disk = Disk::new();
+    let history = disk.history("ahead").unwrap();
+    for (run, at) in (0..).zip([NOON, "2031-01-01T12:00:00Z", "2031-01-01T12:10:00Z"]) {
+        history.commit(run, at, 5 * run + 3, json!([])).unwrap();
+        history.rows(run).unwrap();
+    }
+    let (_, is_exact) = *history.days().unwrap().last().unwrap();
+    assert!(!is_exact, "the step is believed");
+}
+
+#[test]
 fn a_gateway_that_starts_before_its_restore_goes_on_from_the_backup() -> Result<()> {
     let disk = Disk::new();
     for (name, with_records) in [("new", &[2][..]), ("backup", &[1, 2])] {

@@ -37,7 +37,7 @@ pub(super) const OWNER: &str = "owner";
 
 /// The cure for a station that has lost its epoch.
 pub(crate) const BY_HAND: &str =
-    "give it a new epoch by hand, with `rekey --from EPOCH/station-ID`";
+    "use `fleet replace`, or give it a new epoch by hand, with `rekey --from EPOCH/station-ID`";
 
 /// The files that only some identities have.
 const EXTRAS: [&str; 5] = [ANNOUNCEMENT, RECIPIENT, FENCE, PLACES, SITE];
