@@ -123,7 +123,7 @@ impl Snapshot {
             .filter(|it| it.has_committed || !is_fenced);
         let kept = all.fixed.iter().chain(kept).map(|it| it.snapshot);
         WhyNot::Awaits(Wait {
-            newest: kept.fold(version, Option::max).map(|it| it.run),
+            newest: kept.max().flatten().map(|it| it.run),
             wanted: (marks.into_iter())
                 .find(|&run| !awaits_all && is_enough_on(Some(Version { is_current, run }))),
             unmarked: entered
