@@ -218,3 +218,48 @@ fn a_fence_that_loses_its_power_at_any_point_of_the_vote_on_a_change_commits_the
         assert_eq!(fleet.result(0, 5)["sum"], 255 - 8, "{kind:?}");
     }
 }
+
+/// The small side of a break holds a change that no run has committed. One of its relays is told to catch up with
+/// that, and starts again once its folder has been `altered`. Returns the epoch that a rover there is then in.
+fn epoch_beside_a_relay_that_caught_up(alter: fn(&std::path::Path)) -> serde_json::Value {
+    let (mut fleet, west, east) = broken();
+    let line = format!("fleet season fleet --via fleet/station-{west}");
+    crate::common::json(fleet.dir(), &line);
+    // The large side never commits it either.
+    fleet.stations.remove(&west);
+    let stations = fleet.scenario().stations;
+    let apart_m = |id: &usize| stations[*id].place.distance(stations[east].place) as i64;
+    let relay = (16..stations.len()).min_by_key(apart_m).unwrap();
+    fleet.give([east], "fleet/epoch-1/announcement");
+    fleet.give([relay], "fleet/epoch-1/announcement --catch-up");
+    fleet.play(4..=6);
+    fleet.await_epoch(relay, 1);
+    fleet.stations.remove(&relay);
+    alter(
+        &fleet
+            .dir()
+            .join(format!("fleet/station-{relay}/identity/epoch-1")),
+    );
+    fleet.start_station(relay);
+    fleet.play(7..=12);
+    fleet.status(east)["epoch"].take()
+}
+
+fn forget_the_visit(epoch: &std::path::Path) {
+    std::fs::remove_file(epoch.join("caught-up")).unwrap();
+}
+
+#[test]
+fn a_relay_sends_no_beacon_of_an_epoch_whose_commit_it_has_no_record_of() {
+    assert_eq!(epoch_beside_a_relay_that_caught_up(forget_the_visit), 0);
+}
+
+#[test]
+#[should_panic(expected = "it has begun")]
+fn known_issue_a_thief_who_forges_that_record_starts_no_change_beyond_a_break() {
+    let epoch = epoch_beside_a_relay_that_caught_up(|epoch| {
+        forget_the_visit(epoch);
+        std::fs::write(epoch.join("confirmed"), []).unwrap();
+    });
+    assert_eq!(epoch, 0, "it has begun");
+}

@@ -59,7 +59,7 @@ pub use fleet::charter::Charter;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};
 pub use fleet::commons::{Commons, Received, Shared};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
-pub use fleet::lengths::sealed::RowSize;
+pub use fleet::lengths::rows::RowSize;
 pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::dropped_field;

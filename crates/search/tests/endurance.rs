@@ -148,6 +148,6 @@ fn restarts_out_of_reach_take_every_input_at_a_few_bytes_each() {
     for is_down_as_runs_start in [false, true] {
         let sizes = restart_in_every_run(is_down_as_runs_start);
         assert_eq!(sizes[599].0, 600);
-        assert!(sizes[599].1 - sizes[299].1 <= 300 * 10);
+        assert!(sizes[599].1 - sizes[299].1 <= 300 * 12);
     }
 }

@@ -99,6 +99,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn offer_report(&mut self, _offer: Offer) {}
 
     /// What the window of the run that has ended brought.
+    /// The last that it was offered.
+    fn take_offer(&mut self) -> Option<crate::reports::Offer> {
+        None
+    }
+
     fn take_window(&mut self) -> Option<Heard> {
         None
     }

@@ -43,7 +43,7 @@ impl Class {
         let timetable = match (self.shape(), choices.fence) {
             (Some(shape), Some(it)) => Some(
                 self.expand_fence(shape, it)?
-                    .with_window(self.window(shape)?),
+                    .with_window(self.window(shape, it.retries_window)?),
             ),
             (None, None) => None,
             _ => return None,
@@ -102,7 +102,12 @@ impl Class {
 
     fn choose_on(&self, shape: Shape) -> (u64, Choices) {
         let (wanted, sync_ms) = (Load::of(self), self.save_ms);
-        let window_ns = self.window(shape).flatten().map_or(0, |it| it.air_ns());
+        let ns_of_window = |retries| {
+            self.window(shape, retries)
+                .flatten()
+                .map_or(0, |it| it.air_ns())
+        };
+        let window_ns = ns_of_window(false);
         let run_ns =
             |it: &Timetable, save_ms| it.air_ns() + window_ns + saves(it) * save_ms * NS_IN_A_MS;
         let mut chosen = FenceChoices {
@@ -184,6 +189,13 @@ impl Class {
             }
             (chosen, contests) = (more, longer.contests());
         }
+        let chosen_ns = run_ns(
+            &self.expand_fence(shape, chosen).expect("these were chosen"),
+            save_ms,
+        );
+        chosen.retries_window = self.reports > 0
+            && chosen.crosses_twice
+            && 2 * (chosen_ns - window_ns + ns_of_window(true)) <= period_ns;
         (period_s, choices(save_ms, Some(chosen)))
     }
 
@@ -223,11 +235,11 @@ impl Class {
     }
 
     /// Any window for reports. None if no frame would do for it.
-    fn window(&self, shape: Shape) -> Option<Option<Timetable>> {
+    fn window(&self, shape: Shape, retries: bool) -> Option<Option<Timetable>> {
         if self.reports == 0 {
             return Some(None);
         }
-        let load = Load::of(self).of_window(self.report_row_len());
+        let load = Load::of(self).of_window(self.report_row_len(), retries);
         on_least_radio(load, |load| Timetable::of_window(shape, load)).map(Some)
     }
 

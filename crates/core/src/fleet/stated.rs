@@ -42,6 +42,8 @@ pub struct FenceChoices {
     pub more_contests: u8,
     pub row_size: RowSize,
     pub fewer_rounds: u8,
+    /// Whether the window for reports has retries too.
+    pub retries_window: bool,
     /// Whether an entry has room for another start, or longer lags.
     pub has_long_rows: bool,
     /// Whether a proposal has no room set aside for the rows' salts. They then take what it has to spare.

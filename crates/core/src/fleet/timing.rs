@@ -310,10 +310,19 @@ impl Timing {
         Some(first.first_slot..self.cutoff_slot)
     }
 
-    /// How long that lasts.
+    /// How long that lasts, beside its retries.
     pub fn window_seconds(&self) -> f64 {
-        let ns = |it: Range<Slot>| self.ns_at(it.end) - self.ns_at(it.start);
-        self.window().map_or(0, ns) as f64 / 1e9
+        let blocks = self
+            .timetable
+            .iter()
+            .flat_map(|it| it.0.iter())
+            .map(|it| it.block);
+        let is_meant = |it: &Block| {
+            self.window()
+                .is_some_and(|all| all.contains(&it.first_slot))
+        };
+        let played = blocks.filter(|it| is_meant(it) && !it.is_retry);
+        played.map(|it| it.slots * it.slot_ns).sum::<u64>() as f64 / 1e9
     }
 
     /// The time in a run in which any station may transmit, beside the retries and any window for reports.

@@ -47,7 +47,7 @@ impl Node {
         (self.carrier.iter_mut()).for_each(|it| it.take_fix(fix, error_m));
     }
 
-    /// Gives a rover what to send in each window for reports, until the next `offer` or epoch. An
+    /// Gives a rover what to send in each window for reports, until the next `offer`. An
     /// [`Event::Window`](crate::Event::Window) follows each.
     pub fn offer_report(&mut self, offer: crate::reports::Offer) {
         if let Some(carrier) = &mut self.carrier {

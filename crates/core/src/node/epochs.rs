@@ -167,6 +167,8 @@ impl Node {
         self.account.succeed(next.clone(), salt)?;
         let measured = self.measured();
         let replica = self.carrier.as_ref().and_then(|it| it.replica());
+        // An epoch that begins at the beacon leaves the driver no time for another.
+        let offer = self.carrier.as_mut().and_then(|it| it.take_offer());
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
             let slot = if self.is_over(run) { slots } else { 0 };
@@ -213,6 +215,7 @@ impl Node {
         (*own_now, *in_step, *command) = (now, false, None);
         self.load_carrier(recent);
         self.take_measured(measured);
+        offer.into_iter().for_each(|it| self.offer_report(it));
         self.pass_on_replica(replica.as_deref());
         self.hold_standby_replica();
         Ok(())

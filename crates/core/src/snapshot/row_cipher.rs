@@ -19,9 +19,8 @@ use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
 use crate::algorithms::{TALLY_FIELD, Values, term_field};
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::room::{MAKEUP_BITS, tallies};
-use crate::fleet::lengths::sealed::{
-    BITS_A_MAKEUP, BUNDLE_STEP, CHECK_LEN, RECEIPTS_STEP, STATE_HEAD_LEN,
-};
+use crate::fleet::lengths::rows::{BITS_A_MAKEUP, CHECK_LEN};
+use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
 use crate::fleet::table_history::RowLayout;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::{FieldKind, Fleet, Keys, RowSize, Run, StationId};

@@ -430,3 +430,46 @@ fn twins_sound_alike_whoever_is_on_or_has_data_and_wherever_base_camp_is() {
     assert!(play(1, 3, &[0], &[3, 4]).cells != idle.cells);
     assert!(play(1, 3, &[0], &relays(&scenario)[25..]).posts != idle.posts);
 }
+
+/// Loses every frame of the first spread in the window, which begins at this slot.
+struct LostSpread(Slot);
+
+impl Probe for LostSpread {
+    fn plans(&mut self, block: Block<'_>) {
+        let is_spread = block.layout.kind == PhaseKind::Spread && !block.layout.is_retry;
+        if is_spread && block.first_slot > self.0 {
+            block.plans.iter_mut().for_each(|it| it.speak.clear());
+        }
+    }
+}
+
+#[test]
+fn a_window_whose_spread_fails_is_retried() {
+    let reports = [true, false].map(|retries_window| {
+        let mut scenario = canyon(12, 6_000.0, 1);
+        scenario.class.reports = 128;
+        scenario.class.state();
+        let choices = scenario.class.stated.as_mut().unwrap().choices.as_mut();
+        choices.unwrap().fence.as_mut().unwrap().retries_window &= retries_window;
+        let mut crew = Crew::new(&scenario, 128, &[0]);
+        let window = crew.sim.fleet().timing().window().unwrap();
+        crew.play(&mut LostSpread(window.start));
+        crew.gateways[&0].conditions.len()
+    });
+    assert!(reports[0] == 12 && reports[1] <= 1, "{reports:?}");
+}
+
+#[test]
+fn a_rover_s_report_outlasts_a_changeover() {
+    let mut crew = Crew::new(&canyon(4, 1_000.0, 1), 128, &[0]);
+    crew.play(&mut ());
+    crate::changeovers::change_over(&mut crew.sim, Arc::new(Census));
+    crew.sim.play_run(&mut ());
+    let windows = crew.sim.take_events().into_iter();
+    assert_eq!(
+        windows
+            .filter(|it| matches!(it.1, Event::Window(_)))
+            .count(),
+        4
+    );
+}

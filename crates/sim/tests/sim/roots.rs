@@ -453,3 +453,79 @@ fn the_count_finds_a_narrow_quorum_on_a_long_floor_with_poor_links() {
         assert!(commits >= 792, "{commits} of 800 commit run {run}");
     }
 }
+
+/// These stations hear nothing in the blocks of these kinds, or in any if none is named.
+struct Jammed<'a>(&'a [PhaseKind], Vec<StationId>);
+
+impl quiet_mesh_sim::Probe for Jammed<'_> {
+    fn plans(&mut self, block: quiet_mesh_sim::Block<'_>) {
+        for &id in self
+            .1
+            .iter()
+            .filter(|_| self.0.is_empty() || self.0.contains(&block.layout.kind))
+        {
+            block.plans[usize::from(id)].listen.fill(0);
+        }
+    }
+}
+
+#[test]
+fn the_run_after_a_jammed_one_counts_every_rover() {
+    let scenario = canyon(80, 4_000.0, 1);
+    for kinds in [&[PhaseKind::RollCall, PhaseKind::Verdicts][..], &[]] {
+        let mut sim = fleet(&scenario);
+        sim.play_run(&mut ());
+        sim.play_run(&mut Jammed(kinds, relays(&scenario)));
+        let result = counted(&mut sim, &scenario.rovers()).result;
+        assert_eq!(result["relays_down"], serde_json::json!([]));
+    }
+}
+
+#[test]
+fn a_relay_is_named_as_down_for_as_long_as_it_is_deaf() {
+    let scenario = canyon(12, 3_000.0, 1);
+    let (mut sim, deaf) = (fleet(&scenario), relays(&scenario)[8]);
+    let run = (0..2)
+        .map(|_| sim.play_run(&mut Jammed(&[], vec![deaf])))
+        .last();
+    let down = |it: quiet_mesh_core::Decision| it.result["relays_down"].clone();
+    let commit = (0..12).find_map(|id| decision(&sim, id, run.unwrap()));
+    assert_eq!(down(commit.unwrap()), serde_json::json!([deaf]));
+    assert_eq!(
+        down(counted(&mut sim, &scenario.rovers())),
+        serde_json::json!([])
+    );
+}
+
+/// No acceptor remembers the last run, and one lacks its snapshot, which then goes ahead of the rows.
+#[test]
+fn the_run_after_a_power_cut_has_time_for_the_rows_beside_a_snapshot() {
+    let scenario = canyon(800, 30_000.0, 1);
+    let (mut sim, stale) = (fleet(&scenario), central(&scenario)[0]);
+    sim.play_run(&mut ());
+    sim.cut_power(stale);
+    sim.play_run(&mut ());
+    relays(&scenario)
+        .into_iter()
+        .for_each(|id| sim.restart(id).unwrap());
+    let run = sim.play_run(&mut ());
+    assert!(decision(&sim, 0, run).unwrap().excluded.len() <= 8);
+}
+
+#[test]
+fn one_cell_has_turns_for_all_the_long_rows_of_a_depot() {
+    let mut scenario = canyon(100, 3_000.0, 100);
+    let names = (0..13)
+        .map(|it| format!("max:reading_{it}"))
+        .collect::<Vec<_>>()
+        .join(" ");
+    let algorithm = crate::fleets::resolve(Default::default(), &format!("census {names}"));
+    scenario.class.max_degree = 100;
+    scenario.class.fit(&*algorithm);
+    let setup = quiet_mesh_sim::player::setup(&scenario, algorithm, 1).unwrap();
+    let mut sim = quiet_mesh_sim::Sim::new(&setup);
+    for _ in 0..3 {
+        let run = sim.play_run(&mut ());
+        assert_eq!(decision(&sim, 0, run).unwrap().excluded, [0; 0]);
+    }
+}

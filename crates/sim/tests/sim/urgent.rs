@@ -254,3 +254,25 @@ fn one_that_has_arrived_with_no_quorum_is_called_neither_withdrawn_nor_expired()
         );
     }
 }
+
+/// Loses every frame of the locks, so that a run has neither a proposal nor a report.
+struct NoLocks;
+
+impl Probe for NoLocks {
+    fn plans(&mut self, block: Block<'_>) {
+        if block.layout.kind == PhaseKind::Locks {
+            block.plans.iter_mut().for_each(|it| it.speak.clear());
+        }
+    }
+}
+
+#[test]
+fn urgent_orders_arrive_in_a_run_whose_acceptors_lock_nothing() {
+    let mut sim = start(&mut canyon(16, 4_000.0, 1));
+    (0..3).for_each(|id| sim.order(id, urgent(90)).unwrap());
+    let run = sim.play_run(&mut NoLocks);
+    for id in 3..16 {
+        assert_eq!(crate::fence::decision(&sim, id, run), None);
+        assert_eq!(heard(&sim, id, run..run + 1).len(), 3, "rover {id}");
+    }
+}

@@ -79,7 +79,11 @@ impl Disk {
     /// Saves what the station has learned of the pending epoch: that it is committed.
     pub(super) fn note_progress(&self, shared: &Shared) {
         let (committed, pending, in_force) = shared.update(|state| {
-            let committed = state.changes.committed().map(|it| it.epoch.serial);
+            let committed = state
+                .changes
+                .committed()
+                .filter(|_| !state.changes.is_only_vouched);
+            let committed = committed.map(|it| it.epoch.serial);
             let in_force = (!state.is_awaited).then(|| state.identity.fleet.epoch());
             (committed, state.pending.clone(), in_force)
         });

@@ -14,7 +14,7 @@ use crate::folder::replace_file;
 /// Marks new hardware's epoch, until it has heard that to be in force.
 pub(super) const AWAITED: &str = "awaited";
 
-/// Marks a pending epoch that is committed.
+/// Marks an epoch that is committed, by a run's or a beacon's word, or that needs no commit.
 pub(super) const CONFIRMED: &str = "confirmed";
 
 /// Marks an epoch that the station was only told the others have.
@@ -53,7 +53,8 @@ impl Identity {
         let current = Fountain::new(self.serial(), &self.announcement()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
-        if self.is_caught_up() || self.is_newcomer() {
+        // A beacon tells others that the epoch is committed, so it takes a record of that.
+        if self.is_caught_up() || self.is_newcomer() || !self.is_confirmed() {
             courier.iter_mut().for_each(Courier::withhold);
         }
         let mut changes = Changeover::new(self.fleet.clone(), self.id(), self.serial(), courier);
@@ -78,15 +79,15 @@ impl Identity {
 
     /// Its standing, while it is pending.
     pub(super) fn standing(&self) -> Standing {
-        let layout = self.announcement().ok().and_then(|it| it.first().copied());
-        let is_confirmed = self.has_mark(CONFIRMED)
-            || self.is_entered()
-            || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_handed();
-        if is_confirmed {
-            Standing::Committed
-        } else {
-            Standing::Offered
+        match self.is_confirmed() || self.is_caught_up() || self.is_entered() {
+            true => Standing::Committed,
+            false => Standing::Offered,
         }
+    }
+
+    fn is_confirmed(&self) -> bool {
+        let layout = self.announcement().ok().and_then(|it| it.first().copied());
+        self.has_mark(CONFIRMED) || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_handed()
     }
 
     /// Whether the operator has given it to this very station.

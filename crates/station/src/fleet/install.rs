@@ -175,6 +175,14 @@ impl Arrival<'_> {
             named: None,
         }
     }
+
+    /// Those of an epoch with this `standing`. The operator's word that the others have it is no record of a commit.
+    fn marks(&self, standing: Standing) -> impl Iterator<Item = &'static str> {
+        let is_confirmed = standing == Standing::Committed && self.mark != Some(CAUGHT_UP);
+        self.mark
+            .into_iter()
+            .chain(is_confirmed.then_some(CONFIRMED))
+    }
 }
 
 /// Makes the epoch of an announcement the pending one, if the operator has signed it and the rules admit it.
@@ -197,11 +205,7 @@ pub(crate) fn install_announcement(
     let standing = epochs.admit(&roster, arrival.source, arrival.named)?;
     if let Some(held) = (epochs.waiting.iter()).find(|it| it.card.key_id == enclosure.key_id) {
         if standing > held.standing() {
-            arrival
-                .mark
-                .into_iter()
-                .chain([CONFIRMED])
-                .for_each(|it| held.mark(it));
+            arrival.marks(standing).for_each(|it| held.mark(it));
         } else if arrival.mark == Some(HANDED) {
             // A rover that has only heard it hands nothing in.
             held.mark(HANDED);
@@ -266,13 +270,8 @@ pub(crate) fn install_announcement(
     };
     let files = || identity::files(&card, &extras, &card.roster.keys_of(card.station, &keys));
     let mut files = erasing_stack(files)?;
-    let is_confirmed = standing == Standing::Committed;
-    let marks = [
-        arrival.mark,
-        is_mended.then_some(MENDED),
-        is_confirmed.then_some(CONFIRMED),
-    ];
-    files.extend((marks.into_iter().flatten()).map(|it| (it.into(), Vec::new().into())));
+    let marks = arrival.marks(standing).chain(is_mended.then_some(MENDED));
+    files.extend(marks.map(|it| (it.into(), Vec::new().into())));
     match epochs.install(catalog, |path| write_folder(path, &files)) {
         Err(error)
             if arrival.is_heard

@@ -53,6 +53,8 @@ pub struct RollCall {
     as_stated: usize,
     /// Whether it does so itself.
     pub(crate) is_as_stated: bool,
+    /// Whether it heard nothing in its own last run.
+    pub(crate) was_deaf: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +85,7 @@ impl RollCall {
             hearers: Vec::new(),
             as_stated: 0,
             is_as_stated: false,
+            was_deaf: false,
         }
     }
 
@@ -96,6 +99,7 @@ impl RollCall {
             |pass: usize, slot: u16| pass * layout.shape().answer_slots + usize::from(slot);
         let changes = link_estimates.to_tell((layout.fence(), station));
         it.is_as_stated = link_estimates.is_as_stated((layout.fence(), station));
+        it.was_deaf = link_estimates.is_deaf;
         let design = layout.fence().design;
         let full_power = design.powers_add.then(|| design.ladder().top());
         for (listener, slot) in layout.answers(station) {
@@ -116,9 +120,7 @@ impl RollCall {
                 let reply = Reply {
                     sent_at,
                     cover: answers.map(|[it, _]| it.cover),
-                    // One that is deaf would hear no raise, so its listener must not count on any.
-                    headroom: answers.map_or(0, |[it, _]| it.headroom)
-                        * u8::from(!link_estimates.is_deaf),
+                    headroom: answers.map_or(0, |[it, _]| it.headroom),
                     is_deaf: link_estimates.is_deaf,
                     change: changes
                         .iter()
@@ -174,12 +176,14 @@ impl RollCall {
         cover.map(|cover| Answer {
             sent_at,
             cover,
-            headroom,
+            // One that is deaf would hear no raise.
+            headroom: headroom * u8::from(!self.is_deaf(station)),
         })
     }
 
+    /// Whether `station` heard nothing in its last run. If the listener did not either, and now hears, the air was at fault.
     pub(super) fn is_deaf(&self, station: Index) -> bool {
-        self.replies.get(&station).is_some_and(|it| it.is_deaf)
+        !self.was_deaf && self.replies.get(&station).is_some_and(|it| it.is_deaf)
     }
 
     /// Notes what it has learned of itself, once the verdicts are over.

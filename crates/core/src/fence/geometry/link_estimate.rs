@@ -109,7 +109,7 @@ pub struct LinkEstimates {
     top: Step,
     /// For each other listener, in order.
     link_estimates: Vec<(Index, LinkEstimate)>,
-    /// In its last run it heard no verdict; and it is not where it was surveyed.
+    /// In its last run it heard nothing; and it is not where it was surveyed.
     pub(crate) is_deaf: bool,
     has_moved: bool,
     /// Its last fix showed the same. A start needs its receiver for the time, and so gets a new one.

@@ -165,8 +165,8 @@ impl Timetable {
             // Each station that lacks the text asks for itself, so no request need go far.
             self.watch(CYCLE / 2);
         }
-        // A window that a dead proposer loses costs only time, so it is launched once.
-        let again = if self.load().is_window {
+        // A window that a dead proposer loses costs only time, so with no retries it is launched once.
+        let again = if self.load().is_window && !self.load().crosses_twice {
             1
         } else {
             size.pieces

@@ -6,9 +6,9 @@ use super::pool::POOL_SLOTS;
 use super::shape::Shape;
 use super::waves::{BEST_PACE, CYCLE};
 use crate::fence::frames::{Gathered, Piece, RowList, row_room};
-use crate::quorum_of;
 use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
+use crate::{RowSize, quorum_of};
 
 /// The rounds of a contest between two echoes.
 pub(crate) const ROUNDS: usize = 16;
@@ -274,13 +274,15 @@ impl Sizing {
         let of_one_cell =
             (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
-        let of_one_cell = of_one_cell.max(crowd * usize::from(load.is_window));
+        let of_one_cell =
+            of_one_cell.max(crowd * usize::from(load.is_window || load.row_size == RowSize::Full));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
-        // A snapshot that the acceptors lack goes first. The rows have had a quick play, or have what follows.
+        // A snapshot that the acceptors lack goes first, also in the quick play. The rows have what follows.
         let fetch = self.inward(replica)[1];
-        let after_fetch =
-            self.crossing(frames) * usize::from(!load.crosses_twice && !load.fetch_displaces_rows);
+        let is_full = load.row_size == RowSize::Full;
+        let has_time = !load.fetch_displaces_rows && (is_full || !load.crosses_twice);
+        let after_fetch = self.crossing(frames) * usize::from(has_time);
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on = |turns: usize| {
             shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns

@@ -23,7 +23,7 @@ impl Stage {
 
 impl Load {
     /// That of the window in a run of this one, with rows of `row_len` bytes.
-    pub(crate) fn of_window(self, row_len: usize) -> Load {
+    pub(crate) fn of_window(self, row_len: usize, crosses_twice: bool) -> Load {
         Load {
             is_window: true,
             longest_row: row_len,
@@ -32,7 +32,7 @@ impl Load {
             bundle_len: 0,
             state_len: 0,
             shares_blobs: false,
-            crosses_twice: false,
+            crosses_twice,
             is_roomy: false,
             ..self
         }

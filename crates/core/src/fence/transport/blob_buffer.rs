@@ -46,6 +46,8 @@ pub(super) enum Lane {
 pub(super) struct BlobBuffer {
     budget: Budget,
     blobs: BTreeMap<Label, PendingBlob>,
+    /// Whether it delivers urgent orders in this run, since no text has brought them.
+    pub delivers_urgent: bool,
 }
 
 #[derive(Clone, Default)]
@@ -83,11 +85,13 @@ impl BlobBuffer {
         BlobBuffer {
             budget: timetable.budget(),
             blobs: BTreeMap::new(),
+            delivers_urgent: false,
         }
     }
 
     /// Its own blobs are sent only if they are offered again.
     pub fn start_run(&mut self) {
+        self.delivers_urgent = false;
         self.blobs.retain(|label, it| {
             it.idle_runs += 1;
             it.was_own = core::mem::take(&mut it.is_own);
@@ -148,6 +152,16 @@ impl BlobBuffer {
         (blobs.rev()).filter_map(|(label, it)| Some((label.key, it.blob.unpack(label)?)))
     }
 
+    /// The urgent orders that a rover has had whole from the delivery.
+    pub fn delivered_urgent(&self) -> impl Iterator<Item = Vec<u8>> {
+        let urgent = self
+            .blobs
+            .iter()
+            .filter(|(label, _)| label.kind == Kind::Urgent);
+        let delivered = urgent.filter(|(_, it)| !it.is_own || it.is_delivered);
+        delivered.filter_map(|(label, it)| it.blob.unpack(label))
+    }
+
     /// Whether a relay has delivered the whole of its own blob of this `kind` in this run.
     pub fn has_delivered(&self, kind: Kind) -> bool {
         (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.is_delivered)
@@ -179,7 +193,9 @@ impl BlobBuffer {
         self.blobs.iter().filter(move |(label, it)| {
             it.idle_runs == 0
                 && it.blob.rank() > 0
-                && (way != Way::Outward || label.kind.is_for_all())
+                && (way != Way::Outward
+                    || label.kind.is_for_all()
+                    || label.kind == Kind::Urgent && self.delivers_urgent)
         })
     }
 

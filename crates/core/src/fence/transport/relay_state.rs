@@ -113,10 +113,12 @@ impl RelayState {
         );
         self.run = run;
         let last = &self.link_estimates;
+        // A change of the fence clears these.
+        let has_played = last.senior_in.is_some() || last.stored_at.is_some();
         Some(relay.with(Carryover {
             snapshot: key_of(self.replica.version()),
             last_list: (last.last_list).filter(|_| last.senior_in == Some(run)),
-            has_past: !is_window && (last.senior_in.is_some() || last.stored_at.is_some()),
+            has_past: !is_window && (has_played || self.fleet.epoch() > 0),
             was_heard_badly: self.link_estimates.was_heard_badly,
             battery: self.battery * u8::from(!is_window),
             runs_played: run / self.fleet.rest(),

@@ -179,15 +179,20 @@ impl Spread {
             Some(slowest) if slowest.min(own) == self.blob.pieces() => slowest.div_ceil(GENERATION),
             slowest => slowest.unwrap_or(0).min(own) / GENERATION,
         };
-        let mut gaps = (0..4).filter_map(|it| self.passed.gap(first, mix(draw, it)));
-        if let Some(gap) = gaps.find(|&it| self.blob.fills(it)) {
+        let gap_from = |first| {
+            let mut gaps = (0..4).filter_map(|it| self.passed.gap(first, mix(draw, it)));
+            gaps.find(|&it| self.blob.fills(it))
+        };
+        // One sum that it lacks must not hold up the later generations for all beyond it.
+        let gap = (first..self.blob.pieces().div_ceil(GENERATION)).find_map(gap_from);
+        if let Some(gap) = gap {
             return self.blob.share_for(gap.generation, &[gap], draw);
         }
         let behind = fresh.filter(|&it| self.blob.is_ahead_of(it));
         let generation = match behind.min() {
             Some(slowest) => slowest / GENERATION,
-            // Rovers cannot say what they lack.
-            None if self.blob.is_whole() => (draw >> 32) as usize % own.div_ceil(GENERATION),
+            // Rovers cannot say what they lack, so each piece is as likely. The last generation may be short.
+            None if self.blob.is_whole() => (draw >> 32) as usize % own / GENERATION,
             None => own.saturating_sub(1) / GENERATION,
         };
         self.blob.share(generation, draw)
@@ -274,4 +279,27 @@ fn plain_piece(text: TextId, blob: &Blob, nth: usize) -> Option<Piece> {
         progress: blob.progress(),
         share: blob.row(nth.checked_rem(blob.pieces())?)?,
     })
+}
+
+#[test]
+fn a_relay_that_lacks_one_sum_passes_the_later_generations_on() {
+    let whole = Blob::pack(&0, &vec![7_u8; 3 * GENERATION * 4], 4).unwrap();
+    let mut spread = Spread::default();
+    for row in (1..whole.pieces()).filter_map(|it| whole.row(it)) {
+        spread.blob.add(row);
+    }
+    (0..2 * whole.pieces()).for_each(|it| spread.note_sent(it, mix(0, it as u64)));
+    assert_eq!(spread.passed.rank(), whole.pieces() - 1);
+}
+
+#[test]
+fn a_short_last_generation_gets_only_its_share_of_the_spare_sums() {
+    let blob = Blob::pack_padded(&0, &0, 16, GENERATION + 4).unwrap();
+    let spread = Spread {
+        passed: blob.clone(),
+        blob,
+        ..Spread::default()
+    };
+    let sums = (0..900).filter_map(|it| spread.due(0, mix(0, it)));
+    assert!((50..150).contains(&sums.filter(|it| it.generation == 1).count()));
 }

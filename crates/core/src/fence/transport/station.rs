@@ -28,7 +28,7 @@ use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::orders::Brought;
-use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
+use crate::snapshot::{Bundle, Enclosed, Entry, Proposal, Snapshot};
 use crate::wire::mix::mix;
 use crate::{
     Decision, Discard, Fleet, Keys, Plan, Received, Run, RunReport, Slot, Stall, StationId,
@@ -177,6 +177,8 @@ impl Carrier for Fenced {
         self.decided_header = round.sealed_header.filter(|_| round.player.is_decided());
         if let (Some(relay_state), Player::Relay(relay)) = (&mut self.relay_state, &round.player) {
             relay_state.end_run(relay, self.decided_header.is_some());
+            // It may only have been jammed in the roll call, or have missed that.
+            relay_state.link_estimates.is_deaf &= !round.has_heard && !self.under_way_at_boot;
         }
         if let Player::Rover(rover) = &round.player {
             self.known_clone = rover.next_clone();
@@ -238,6 +240,10 @@ impl Carrier for Fenced {
         self.offer = Some(offer);
     }
 
+    fn take_offer(&mut self) -> Option<Offer> {
+        self.offer.take()
+    }
+
     fn take_window(&mut self) -> Option<Heard> {
         self.heard.take()
     }
@@ -297,7 +303,12 @@ impl Carrier for Fenced {
         let row_cipher = self.member.as_ref().and_then(|it| it.row_cipher.as_ref());
         let both = self.round.as_ref().zip(row_cipher);
         both.map_or_else(Vec::new, |(round, it)| {
-            it.open_letters(&round.bundles, after)
+            let delivered = (round.player.rover().filter(|_| round.preface.is_none()))
+                .into_iter()
+                .flat_map(|it| it.blob_buffer.delivered_urgent())
+                .map(|it| Enclosed::heard(self.fleet.epoch(), round.report.run, &it));
+            let all = round.bundles.iter().cloned().chain(delivered);
+            it.open_letters(&Vec::from_iter(all), after)
         })
     }
 

@@ -3,4 +3,5 @@
 pub(crate) mod gossip;
 pub(crate) mod reports;
 pub(crate) mod room;
+pub(crate) mod rows;
 pub(crate) mod sealed;

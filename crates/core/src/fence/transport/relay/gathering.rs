@@ -38,7 +38,7 @@ impl Gathering {
     }
 
     pub fn add_attendee(&mut self, context: &Context, it: Attendee) {
-        if !it.has_moved {
+        if !it.is_faulty {
             self.rows.add_station(it.station);
         }
         if let Some(place) =

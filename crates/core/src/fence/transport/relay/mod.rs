@@ -204,8 +204,10 @@ impl Relay {
                 .take_turns(&context.timetable, &[], &self.hearsay.speakers),
             Invitations => {
                 self.hearsay = Hearsay::new(context.station);
-                (self.roll.unlisted(context))
-                    .inspect(|&it| self.gathering.add_attendee(context, it));
+                (self
+                    .roll
+                    .unlisted(context, self.scheduler.roll_call().was_deaf))
+                .inspect(|&it| self.gathering.add_attendee(context, it));
             }
             Echoes => self.cell.begin_echoes(context, block),
             Watch if !block.begins_watch() => {
@@ -276,12 +278,13 @@ impl Relay {
             }
             Spread if is_again => self.spread.recall(),
             Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
+            Delivery => self.gathering.blobs.delivers_urgent = self.spread.text().is_none(),
             Decision => {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
                 self.is_decided = self.spread.proposal().is_some_and(is_quorum);
             }
             Gossip | Silence | RollCall | Verdicts | Raises | CallRequests | Acknowledgements
-            | Contest | Reports | Blobs | Watch | Gather | Count | Delivery | Beacon => {}
+            | Contest | Reports | Blobs | Watch | Gather | Count | Beacon => {}
         }
     }
 

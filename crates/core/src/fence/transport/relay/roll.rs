@@ -27,8 +27,8 @@ pub(super) struct Roll {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Attendee {
     pub station: Index,
-    /// One that has moved is named as down.
-    pub has_moved: bool,
+    /// One that has moved, or was deaf, is named as down. If it hears again, it reports itself.
+    pub is_faulty: bool,
     /// Its level, or 0 for none.
     pub battery: u8,
 }
@@ -57,11 +57,11 @@ impl Roll {
         &self.attendance
     }
 
-    /// The relay itself, if it is on no roll and so must report itself.
-    pub fn unlisted(&self, context: &Context) -> Option<Attendee> {
-        (!context.layout.is_on_a_roll(context.station)).then(|| Attendee {
+    /// The relay itself, if it must report itself: it is on no roll, or it `was_deaf`.
+    pub fn unlisted(&self, context: &Context, was_deaf: bool) -> Option<Attendee> {
+        (was_deaf || !context.layout.is_on_a_roll(context.station)).then(|| Attendee {
             station: context.station,
-            has_moved: self.link_estimates.has_moved(),
+            is_faulty: self.link_estimates.has_moved(),
             battery: context.carryover.battery,
         })
     }
@@ -96,13 +96,13 @@ impl Roll {
         self.answers.insert(from, sign);
         self.attendance.push(Attendee {
             station: from,
-            has_moved: answer.reply.has_moved,
+            is_faulty: answer.reply.has_moved || answer.reply.is_deaf,
             battery: answer.battery,
         });
         if self.answers.len() == 1 {
             self.attendance.push(Attendee {
                 station: context.station,
-                has_moved: self.link_estimates.has_moved(),
+                is_faulty: self.link_estimates.has_moved(),
                 battery: 0,
             });
         }
