@@ -136,8 +136,8 @@ class Client:
     async def send(self, offer: Line) -> bool:
         """Whether the station gave an answer to go on with."""
         number = offer["offer"]
-        body = {it: offer[it] for it in ("add", "key", "replaces", "unanswered") if it in offer}
-        body = {name: value for name, value in body.items() if value is not None}
+        names = ["add", "key", "replaces", "unanswered"]
+        body = {it: offer[it] for it in names if offer.get(it) is not None}
         is_first = offer["is_followed"] and "unanswered" not in offer
         status = await self.station.call("/v1/status")
         if "lapse" in status and "key" in body and status.get("resend"):
