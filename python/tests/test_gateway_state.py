@@ -243,7 +243,8 @@ def test_a_repeat_with_this_gateway_s_date_mends_a_bare_input_at_an_old_image(
     camp.logged("gateway", "drops no topic")
     date = until(lambda: [it for it in crew.messages if DATE in it.topic and not it.retain])[-1]
     send(crew, "a", "queued", add=5)
-    send(crew, "a", "waiting", add=5, **json.loads(date.payload)["resend"])
+    crew.send("input", json.dumps({"add": 5, "key": "a"} | json.loads(date.payload)["resend"]))
+    crew.wait(DATE, taken=2)
     assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 105
 
 

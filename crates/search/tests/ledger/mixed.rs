@@ -166,6 +166,13 @@ impl Play {
         }
     }
 
+    /// A correction goes on into a new season with any addition that covers it, which the model cannot tell apart.
+    fn may_carry_a_correction(&self) -> bool {
+        let is_open = |it: &Errand| !it.is_refused && it.counted().is_none();
+        (self.amounts.iter().flat_map(|it| &it.correction)).any(|it| is_open(&it.1))
+            && (self.amounts.iter().flat_map(|it| &it.addition)).any(is_open)
+    }
+
     /// Plays a run, and holds its sum against all that the senders have been told.
     fn play_run(&mut self) -> Result<u32, String> {
         let (sum, season) = (self.fleet.play(1) as u32, self.season());
@@ -245,7 +252,7 @@ fn play(seed: u64, is_careless: bool) -> Result<usize, String> {
                 }
             },
             22 => it.fleet.cut_off(rng.random_ratio(1, 3)),
-            23 if rng.random_ratio(1, 3) => {
+            23 if rng.random_ratio(1, 3) && !it.may_carry_a_correction() => {
                 it.fleet.new_season();
                 // A key with no date is promised only in its season.
                 it.messages.retain(|it| it.key.is_none());
