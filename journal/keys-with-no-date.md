@@ -28,7 +28,9 @@ A client may date a key only if its notes have outlived the log. They have if th
 
 - **Notes that exist are whole.** An image puts them back along with the log.
 - **A date is current or it is none.** A slow disk can carry a first sending across a run's start, and seeds 184 of `search --cells` and 26 of `--epochs --cells` then dropped dated inputs. The log now keeps the date, and holds it against the row that it finds.
-- **A client that cannot vouch may as well wait before it sends a correction.** Nothing then tied the correction to its season, and a later process took it from the next. It now notes its wait, which dates the season and vouches for no key.
+- **A client that cannot vouch may as well wait before it sends a correction.** Nothing then tied the correction to its season, and a later process took it from the next. It now sends it with its date, which for a correction vouches for no key.
+- **Such a client may note the key as it sends it.** An independent test repeated it after a second loss, and the note passed for the first sending's. Where the loss is evident, the note now says "at any time".
+- **The guard can end with the row's season.** Seeds 1541 and 1915 of the model carried an undated repeat into the next, since the gap was found only there.
 
 ## What it costs
 
@@ -36,6 +38,8 @@ A client may date a key only if its notes have outlived the log. They have if th
 - A bare repeat counts twice if it comes over a day after the loss, or in a later season.
 - An undated input that a rover takes between the loss and its next commit can end `unknown`, though it was new.
 - Readings are not guarded at the station, since none can count twice. A bare repeat of an old one sets the field back, as one with no key does.
+- Notes that are lost by themselves and begun again pass for whole at a later loss of the log. Only a copy of the station's keys, as the gateway keeps, would show that.
+- Notes with no sending from the lapse cannot vouch, though they are whole.
 - One more line in the notes, and one sync, for each run in which a key is sent.
 
 ## Tests

@@ -46,12 +46,21 @@ The other direction needed no new mechanism. A correction is held against the la
 - **Every total overtakes.** A waiting total is repeated each second, so a fresh correction would lose the race. A total that the tally already holds is now not logged at all, unless it is lower and the log has had a gap: it may then allow for a correction that was lost.
 - **A correction by MQTT is dated by the gateway's last date.** One that came behind its total in the queue was then refused as overtaken. One with no date is now dated as it is first sent to the station.
 
+An independent test of the first version found four more.
+
+| Find | Mend |
+|---|---|
+| Total 150 and its correction of -30 were lost together. The correction was resent alone, and took 100 down to 70 | A correction behind an uncounted total keeps the tally that it took from in its receipt, and is taken again only from the same. A date shows such a loss by the total's name |
+| A total that runs counted ended refused, since an addition came while its writer was still following it | A repeat of the last total that was taken gets its fate, whatever has followed |
+| The Python MQTT client dated a correction by the first date of the run, from before the total | It takes the run's last |
+| After a restart, a total's correction was refused as overtaken. Its client could not vouch for the key, and so gave it a bare run for a date | A correction's date vouches for no key, so it is always the station's |
+
 ## What it costs
 
 - A program that mixes totals with additions or corrections must send `revision`. One that sends only one kind needs no change.
 - Two bits for each tally in each entry and row, which is one byte in a sealed row of the census.
 - A correction with a date is refused if it was dated before a total that the station then took first. Its sender makes it again.
-- Rows of 0.15.0 read as "totals" until their rover's next entry, and so do the short rows of a fleet whose period is tight. A log that is lost then leaves a late total unguarded. With short rows every undated key is doubted.
+- Rows of 0.15.0 read as "totals" until their rover's next entry, and so do the short rows of a fleet whose period is tight. If the log is lost then, or was lost on 0.15.0, a late total can still undo a correction of that season. We weighed taking such a tally as mixed. That would stop every unattended writer of totals at such a rover, so it only doubts undated keys.
 
 ## The outside cases
 

@@ -67,7 +67,7 @@ impl<F: Nor> Rover<F> {
         };
         match self.submit(&input)? {
             refusal if refusal.get("error").is_some() => Ok(refusal),
-            _ => Ok(json!(self.node.inquiry(None).total(&input)?)),
+            _ => Ok(json!(self.node.inquiry(None).total(&input, &self.store)??)),
         }
     }
 

@@ -10,4 +10,4 @@
 
 **Cost.** If the wrong total was lost too and its writer repeats it first, the correction must be made again under a new key.
 
-**Tests.** `a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it` and `nor_does_one_that_replaced_hardware_has_dropped`.
+**Tests.** `a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it` and `a_correction_that_replaced_hardware_has_dropped_takes_…`.

@@ -27,6 +27,7 @@ from urllib.parse import urlencode
 from .notes import Line, Note, first_sending, last_seen, note_sending
 
 Json = dict[str, Any]
+_VERDICTS = ("superseded", "underflow", "overflow")
 _NOTE_ERRORS = (OSError, RuntimeError)
 
 
@@ -257,16 +258,16 @@ class Station(Sender):
         if _needs_date(body):
             if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
                 call.waited_from = first.next_run
-            # It will be told to wait, and a station's date would then pass for that of its first sending.
-            if status["recovering"] and not call.is_new and call.waited_from is None:
-                call.waited_from = status["next_run"]["run"]
-                with suppress(*_NOTE_ERRORS):
-                    note(body["key"], "wait/").append(call.waited_from, only_after=0)
             with suppress(*_NOTE_ERRORS):
                 call.waited_from = next(iter(note(body["key"], "wait/").read()), call.waited_from)
             if call.waited_from is not None:
                 resend["date"] = body["date"] = str(call.waited_from)
-        body.update(self._note(status, resend, call))
+        is_sure = call.is_new or "set" in body
+        # This sending must not pass for the first, if the station may have lost that.
+        earlier = {} if is_sure else {"unanswered": 0, "epoch": 0}
+        has_lost = status.get("forgot_keys") or status.get("lapse", {"after": 0})["after"] is None
+        is_unsure = has_lost and "replaces" not in body
+        body.update(self._note(status, resend | (earlier if is_unsure else {}), call))
         # An earlier station knows no such field.
         if "date" in body and "down_from" in status:
             body.setdefault("first_date", True)
@@ -274,8 +275,7 @@ class Station(Sender):
         if call.is_new and status.get("lapse") and body.get("add", 0) > 0:
             sent.setdefault("date", resend["date"])
         # Unless this attempt gets an answer, the station may have taken it.
-        is_sure = call.is_new or "set" in body
-        body.update(resend | ({} if is_sure else {"unanswered": 0, "epoch": 0}) | sent)
+        body.update(resend | earlier | sent)
         try:
             ack = self.call("/v1/inputs", sent)
         except Refused as refusal:
@@ -285,10 +285,10 @@ class Station(Sender):
                 return None
             if refusal.error != "not-saved" and "unanswered" not in sent:
                 del body["unanswered"], body["epoch"]
-                if not is_sure and "date" not in sent:
+                if not is_sure and "date" not in sent and body["add"] > 0:
                     del body["date"]
-                # A repeat of an input that came too late must keep its date.
-                if (not refusal.retry or not is_sure) and refusal.error != "superseded":
+                # The log may be lost with its verdict, so a repeat of such an input must keep its date.
+                if not refusal.retry and refusal.error not in _VERDICTS:
                     call.must_note = True
                     with suppress(*_NOTE_ERRORS):
                         self._note_of(status, call).append(None, only_after=call.noted)

@@ -309,12 +309,13 @@ class _Wait:
         before_call = self._called_at[1] - self._began_at
         waited = max(time.monotonic() - self._called_at[0], time.time() - self._called_at[1])
         waited += before_call if before_call >= 0 else math.inf
-        if waited <= RESEND_SECONDS:
-            self._earlier.append(date.seen)
         for text, age in date.ages:
             if age >= waited:
                 run = int(text.partition(".")[0])
                 self._earlier.append({"fleet": date.seen["fleet"], "run": run, "date": text})
+        # Of one run's dates, only the last has seen every total before the call.
+        if waited <= RESEND_SECONDS:
+            self._earlier.append(date.seen)
 
     def date(self, fleet: str) -> str:
         """The latest that is known to have come before the call."""

@@ -328,7 +328,7 @@ def test_a_total_undoes_no_correction_that_followed_it(
         camp.kill("gateway")
         camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
     if total_is != "lost with the log":
-        crew.wait(FATE, kind="total", error="tally-changed", tally=100)
+        crew.wait(FATE, kind="total", fate="counted", tally=100)
     assert camp.play(2)["sum"] == 100
 
 

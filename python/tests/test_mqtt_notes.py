@@ -345,6 +345,25 @@ def start_the_spare(camp: Camp, change: Json) -> None:
     connect(camp)
 
 
+def test_a_total_can_be_corrected_before_a_run_has_counted_it(camp: Camp, crew: Subscriber) -> None:
+    # The run's first date is then older than the call.
+    def has_aged() -> bool:
+        crew.send("input", '{"ask": "date"}')
+        return any(json.loads(it)["dates"][-1][1] > 0 for it in crew.texts(DATE)[-1:])
+
+    until(has_aged)
+    crew.send("input", '{"total": 1000}')
+    crew.wait(FATE, kind="total", fate="waiting")
+    line = camp.subscribe()
+    until(
+        lambda: (
+            attempt(line, lambda it: it.add(-900, key="fix")) or '"fix"' in str(crew.texts(FATE))
+        )
+    )
+    assert last_word(camp, lambda it: it.add(-900, key="fix")) == "counted"
+    assert camp.play()["sum"] == 100
+
+
 def test_an_input_that_was_told_shut_out_counts_at_the_spare(camp: Camp, crew: Subscriber) -> None:
     assert last_word(camp, lambda it: it.add(100, key="earlier")) == "counted"
     change, line = replace_rover_0(camp), camp.subscribe()

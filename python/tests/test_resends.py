@@ -173,6 +173,15 @@ def test_the_clients_share_their_notes_of_what_was_taken_and_refused(camp: Camp)
     assert camp.play()["sum"] == 122
 
 
+def test_a_refused_correction_is_not_counted_after_a_lost_log(camp: Camp, senders: Senders) -> None:
+    correction = senders.attempt(lambda it: it.add(-150, key="fix"))
+    assert senders.last_word(correction) == "refused"
+    camp.run(f"submit {ROVER} --add 100")
+    camp.catch_up(2)
+    recover_from_a_lost_log(camp)
+    assert senders.last_word(correction) in ("refused", "unknown") and camp.play()["sum"] == 200
+
+
 def test_a_note_of_0_10_0_dates_its_reading(camp: Camp) -> None:
     camp.play()
     name = json.dumps([Station(ROVER).call("/v1/status")["fleet"], 0, "older"])

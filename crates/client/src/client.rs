@@ -121,8 +121,7 @@ impl Client {
                         delivery.may_have_been_sent(&notes::at_any_time());
                     }
                     delivery.unanswered(now.run);
-                } else if frees_key(&error, delivery) && delivery.submission().unanswered.is_none()
-                {
+                } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
                     self.note_refusal(delivery, &status);
                 }
                 return Err(error);
@@ -184,18 +183,24 @@ impl Client {
             let noted = (self.notes.as_ref()).map(|it| notes::note_sending(it, status));
             delivery.noting.is_sure |= matches!(noted, Some(Ok(true)));
         }
-        // It will be told to wait, and a station's date would then pass for that of its first sending.
-        if let Some(next) = status.next_run.as_ref().filter(|_| status.recovering)
-            && delivery.needs_date()
-            && !delivery.noting.is_sure
-        {
-            self.note_wait(delivery, (&status.fleet, status.station), next.run);
-        }
         let (mut resend, wait) = (status.resend.clone(), self.date_of_wait(delivery, status));
         if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
             resend.date.clone_from(&wait);
         }
-        self.note(delivery, status, resend.as_ref());
+        // A later process must not take this sending for the first, if the station has lost any.
+        let has_lost = status.forgot_keys || status.lapse.is_some_and(|it| it.after.is_none());
+        let is_unsure = delivery.needs_notes()
+            && !delivery.noting.is_sure
+            && delivery.submission().add.is_some();
+        let noted = resend.clone().map(|it| match has_lost && is_unsure {
+            true => Resend {
+                unanswered: 0,
+                epoch: 0,
+                ..it
+            },
+            false => it,
+        });
+        self.note(delivery, status, noted.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes())
             && let Err(refusal) = check_knows_every_key(delivery.submission(), status, why)
         {
@@ -541,9 +546,8 @@ fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) ->
     }))
 }
 
-/// Whether the key's note must go: the refusal is final, or the note would pass for that of its first sending.
-/// A repeat of an input that came too late must keep its date.
-fn frees_key(error: &Error, delivery: &Delivery) -> bool {
-    let is_unsure = !delivery.noting.is_sure && delivery.submission().add.is_some();
-    matches!(error, Error::Refused(it) if (!it.retry || is_unsure && it.error == "busy") && it.error != "superseded")
+/// Whether the refusal is final, and no verdict of the log. A repeat of one that is must keep its date, since
+/// the log may be lost.
+fn frees_key(error: &Error) -> bool {
+    matches!(error, Error::Refused(it) if !it.retry && !["superseded", "underflow", "overflow"].contains(&&*it.error))
 }

@@ -518,7 +518,8 @@ impl Account {
         Sight {
             run,
             row,
-            has_makeup: self.fleet.fence().is_none() || self.fleet.row_size() == RowSize::Full,
+            has_makeup: !row.name.salt.is_narrow()
+                && (self.fleet.fence().is_none() || self.fleet.row_size() == RowSize::Full),
             after: proposal.after(),
             claim: proposal.claim(self.id),
             season: self.snapshot.season(),

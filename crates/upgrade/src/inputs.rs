@@ -373,6 +373,7 @@ impl Builder<'_> {
             season: None,
             revision: 0,
             key_since: None,
+            corrected: None,
             number,
             key,
             field: (self.log.fields.get(field)).map_or(String::new(), |it| it.name.clone()),

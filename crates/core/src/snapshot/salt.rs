@@ -44,6 +44,11 @@ impl RowSalt {
         self.0 == 0
     }
 
+    /// Whether an earlier release has written its row.
+    pub(crate) fn is_narrow(self) -> bool {
+        (1..1 << SALT_BITS).contains(&self.0)
+    }
+
     /// An earlier release may have kept only the top bits of its salt.
     pub(crate) fn is_of(self, salt: Salt) -> bool {
         let most_cut = if salt < FIRST_WIDE { u16::BITS } else { 0 };

@@ -107,7 +107,7 @@ impl Play {
         match self.fleet.offer_total(&total) {
             Ok(report) if report.fate == TotalFate::Counted => {
                 // A greater total that it has since withdrawn may stand for this one.
-                if report.counted >> SAMPLE_BITS == writer.rest >> SAMPLE_BITS {
+                if report.counted % (1 << SAMPLE_BITS) >= writer.samples {
                     writer.told = writer.samples;
                 }
                 let amounts = self.amounts.iter_mut().enumerate();

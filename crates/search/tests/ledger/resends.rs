@@ -326,7 +326,10 @@ fn an_input_that_the_old_season_may_have_counted_covers_no_correction() {
     fleet.send(&mut correction).unwrap();
     fleet.add(40);
     fleet.cut_off(false);
-    assert_eq!(fleet.play(2), 40);
+    assert_eq!(
+        (fleet.play(2), fleet.dropped()),
+        (40, vec![Change::Subtract(30)])
+    );
     fleet.hear_of_loss(&mut correction);
     assert_eq!(fleet.send(&mut correction), Err(Refusal::SeasonClosed));
 }

@@ -25,7 +25,12 @@ impl Fleet {
 
     pub(crate) fn offer_total(&mut self, total: &Input) -> Result<TotalReport, Refusal> {
         self.offer(total.clone())?;
-        self.0[X].node.inquiry(None).total(total)
+        self.report(total)
+    }
+
+    fn report(&self, total: &Input) -> Result<TotalReport, Refusal> {
+        let Host { node, store, .. } = &self.0[X];
+        node.inquiry(None).total(total, store).unwrap()
     }
 
     fn send_total(&mut self, season: u32, total: u32) -> Result<TotalReport, Refusal> {
@@ -33,7 +38,7 @@ impl Fleet {
     }
 
     fn report_total(&self, season: u32, total: u32) -> Result<TotalReport, Refusal> {
-        (self.0[X].node.inquiry(None)).total(&total_of(season, total, 0))
+        self.report(&total_of(season, total, 0))
     }
 
     /// What the refusal of a total with no revision says: the tally, and its revision.
@@ -130,8 +135,12 @@ fn a_late_total_undoes_no_correction_though_the_log_is_lost() {
     let mut fleet = Fleet::with_a_total();
     fleet.send_total(0, 1000).unwrap();
     fleet.add(-900);
-    assert_eq!(fleet.refuse_total(0, 1000).0, 100);
-    assert_eq!(fleet.play(1), 100);
+    assert_eq!(fleet.refuse_total(0, 990).0, 100);
+    // Its writer still follows the one that was taken.
+    for fate in [TotalFate::Waiting, TotalFate::Counted] {
+        assert_eq!(fleet.send_total(0, 1000).unwrap().fate, fate);
+        assert_eq!(fleet.play(1), 100);
+    }
     fleet.wipe(Lost);
     fleet.send_total(0, 1000).unwrap();
     assert_eq!(fleet.play(2), 100);
@@ -164,7 +173,30 @@ fn a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it() {
 }
 
 #[test]
-fn nor_does_one_that_replaced_hardware_has_dropped() {
+fn a_lost_correction_is_taken_again_only_behind_the_lost_total_that_it_corrects() {
+    for (is_total_back, is_answered) in [(true, true), (false, true), (false, false)] {
+        let (mut fleet, correction) = (Fleet::with_a_total(), by(-30).key("k"));
+        fleet.send_total(0, 150).unwrap();
+        let unanswered = correction.clone().with_new_key(fleet.0[X].node.resend());
+        let receipt = fleet.offer(correction.clone()).unwrap().receipt;
+        fleet.wipe(Lost);
+        fleet.play(2);
+        is_total_back.then(|| fleet.send_total(0, 150).unwrap());
+        let resent = fleet.offer(if is_answered {
+            again(correction, &receipt)
+        } else {
+            unanswered
+        });
+        let (answer, sum) = match is_total_back {
+            true => (Ok(()), 120),
+            false => (Err(Refusal::Overtaken), 100),
+        };
+        assert_eq!((resent.map(drop), fleet.play(1)), (answer, sum));
+    }
+}
+
+#[test]
+fn a_correction_that_replaced_hardware_has_dropped_takes_nothing_from_a_later_total() {
     let mut fleet = Fleet::with_a_total();
     fleet.send_total(0, 1000).unwrap();
     fleet.add(-900);
@@ -188,7 +220,7 @@ fn a_season_s_first_total_can_be_corrected_before_its_first_commit() {
     fleet.send_total(1, 1000).unwrap();
     fleet.add(-900);
     assert_eq!(fleet.play(1), 100);
-    assert_eq!(fleet.refuse_total(1, 1000).0, 100);
+    assert_eq!(fleet.refuse_total(1, 990).0, 100);
 }
 
 #[test]
@@ -215,6 +247,22 @@ fn a_closed_season_says_what_it_counted_however_many_have_followed() {
             })
         ));
     }
+}
+
+#[test]
+#[should_panic(expected = "it has no count")]
+fn known_issue_a_closed_season_says_what_it_counted_after_a_lost_log() {
+    let mut fleet = Fleet::with_a_total();
+    fleet.new_season();
+    fleet.send_total(1, 20).unwrap();
+    assert_eq!(fleet.play(2), 20);
+    fleet.new_season();
+    fleet.wipe(Lost);
+    fleet.play(2);
+    let Err(Refusal::TotalOfClosedSeason { counted, .. }) = fleet.send_total(1, 25) else {
+        panic!("it is not refused");
+    };
+    assert_eq!(counted, Some(20), "it has no count");
 }
 
 #[test]

@@ -28,6 +28,17 @@ fn an_undated_key_counts_once_whenever_it_comes_to_a_log_that_has_lost_it() {
 }
 
 #[test]
+fn a_repeat_that_came_before_the_loss_was_noticed_does_not_go_on_into_a_new_season() {
+    let mut fleet = Fleet::new();
+    fleet.offer_as_it_is(sample()).unwrap();
+    fleet.play(1);
+    fleet.wipe(Lost);
+    fleet.offer_as_it_is(sample()).unwrap();
+    fleet.new_season();
+    assert_eq!(fleet.play(3), 0);
+}
+
+#[test]
 fn a_date_from_before_the_loss_does_not_pass_for_that_of_a_new_key() {
     let mut fleet = Fleet::new();
     let dated = sample().with_new_key(fleet.0[X].node.resend());

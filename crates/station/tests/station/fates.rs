@@ -458,6 +458,44 @@ fn a_key_that_every_file_has_lost_counts_once() {
 }
 
 #[test]
+#[should_panic(expected = "counted twice")]
+fn known_issue_notes_that_were_begun_again_vouch_for_no_earlier_key() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, amount, key| {
+        let mut delivery = Delivery::new(Submission::add(amount).key(key));
+        _ = site.client(0).advance(&mut delivery, Duration::ZERO);
+    };
+    send(&site, 100, "old");
+    site.play_through(0);
+    fs::remove_dir_all(site.path("notes")).unwrap();
+    send(&site, 1, "new");
+    site.play_through(1);
+    site.restart_wiped(0);
+    site.play_through(3);
+    send(&site, 100, "old");
+    site.play_through(4);
+    assert_eq!(site.census(1, 4), (4, 101), "counted twice");
+}
+
+#[test]
+fn a_key_that_no_notes_vouch_for_is_not_noted_as_new() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site| {
+        let mut delivery = Delivery::new(Submission::add(5).key("k"));
+        _ = site.client(0).advance(&mut delivery, Duration::ZERO);
+    };
+    site.add(0, 5, "k");
+    site.play_through(0);
+    site.restart_wiped(0);
+    send(&site);
+    site.restart_wiped(0);
+    site.play_through(2);
+    send(&site);
+    site.play_through(3);
+    assert_eq!(site.census(1, 3), (4, 5));
+}
+
+#[test]
 fn notes_that_have_outlived_a_log_vouch_for_a_new_key() {
     let mut site = Site::start(&rovers(4));
     let send = |site: &Site, key| {

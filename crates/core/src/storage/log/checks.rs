@@ -2,6 +2,7 @@
 //! be neither too late for its season nor behind a later input that it would undo.
 
 use super::keeper::Keeper;
+use super::receipt::{digest_of_number, digest_of_tally};
 use super::records::{Given, Logged};
 use super::{Log, Stamp};
 use crate::{Change, Input, Refusal, Run, Screened};
@@ -73,12 +74,34 @@ impl Keeper {
             || input.dated_in().is_some_and(|it| it < log.season)
     }
 
+    /// Whether the tally is as a correction first found it, if that was behind a total which a log may have lost.
+    fn has_what_it_corrects(
+        &self,
+        input: &Input,
+        dropped: Option<&Logged>,
+        field: usize,
+    ) -> Option<bool> {
+        let (log, tally) = (&self.log, self.log.totals[field]);
+        let receipt = input.receipt.as_ref().filter(|it| it.number.is_some());
+        let noted = dropped.and_then(|it| it.corrected).map(digest_of_tally);
+        if let Some(corrected) = noted.or(receipt.and_then(|it| it.clues.corrected)) {
+            return Some(corrected == digest_of_tally(tally));
+        }
+        // A date has only the names of the totals and readings that waited then.
+        let is_held = |&name: &u64| {
+            let mut numbers = log.readings.iter().filter_map(|it| it.as_ref()?.number);
+            numbers.any(|it| digest_of_number(it) == name)
+        };
+        let has_missed = !input.date.iter().flat_map(|it| &it.clues.seen).all(is_held);
+        (has_missed && !log.gaps.is_empty() && log.makeups[field].has_total(tally)).then_some(false)
+    }
+
     /// Refuses an input that no run should count.
     pub(super) fn check_use(
         &self,
         screened: &Screened,
         (field, given): (usize, Option<Given>),
-        ahead: Option<&Log>,
+        (dropped, ahead): (Option<&Logged>, Option<&Log>),
         run: Run,
     ) -> Result<(), Refusal> {
         let (log, has_come) = (&self.log, |from: Option<Run>| {
@@ -120,7 +143,13 @@ impl Keeper {
             {
                 Err(Refusal::SeasonClosed)
             }
-            Change::Subtract(_) if !is_last => Err(Refusal::Overtaken),
+            Change::Subtract(_)
+                if !self
+                    .has_what_it_corrects(input, dropped, field)
+                    .unwrap_or(is_last) =>
+            {
+                Err(Refusal::Overtaken)
+            }
             Change::Set(_) | Change::Clear
                 if is_recovering && (given.is_some() || first_sent.is_some_and(|it| it < run)) =>
             {

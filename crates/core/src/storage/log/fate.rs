@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::keeper::Keeper;
 use super::key::hash_key;
 use super::proof::Proof;
-use super::receipt::digest_of_body;
+use super::receipt::{digest_of_body, digest_of_tally};
 use super::records::{Logged, State};
 use super::total::TotalReport;
 use super::{Stamp, Writer};
@@ -100,6 +100,7 @@ impl Keeper {
         receipt.last_run.take_if(|run| *run <= input.due);
         receipt.epoch = receipt.epoch.max(Some(input.since.epoch));
         receipt.key = input.key.hash();
+        receipt.clues.corrected = input.corrected.map(digest_of_tally);
         receipt.clues.body = Some(digest_of_body(&input.field, input.change));
         // If the clock is taken back, the log will date the input afresh. Nothing can do so for a receipt.
         let mut since = input.since;
@@ -184,18 +185,28 @@ impl Inquiry {
     }
 
     /// How its tally stands against the `total` that the station has taken.
-    pub fn total(&self, total: &Input) -> Result<TotalReport, Refusal> {
+    pub fn total(
+        &self,
+        total: &Input,
+        store: &dyn Store,
+    ) -> Result<Result<TotalReport, Refusal>, StoreError> {
         let log = &self.keeper.log;
-        match total.resolve(&log.fields)? {
+        let last = log.as_last_total(total, store)?;
+        Ok(total.resolve(&log.fields).and_then(|it| match it {
             (
                 field,
                 Change::Total {
                     season,
                     total: count,
                 },
-            ) => log.report_total(field, (season, count), total.revision, self.open_run),
+            ) => log.report_total(
+                field,
+                (season, count),
+                (total.revision, last),
+                self.open_run,
+            ),
             _ => panic!("only a total has a report"),
-        }
+        }))
     }
 
     /// The fate of the input that has `receipt` and `key`.
@@ -362,6 +373,7 @@ impl Inquiry {
         let state = state.map(|it| it.0);
         // No row has this sending, but one may have an earlier, of which no date tells.
         let twin = (receipt.key).map_or(Ok(None), |it| log.find(it, store))?;
+        let has_twin = twin.as_ref().is_some_and(|(_, it)| !it.is_dropped());
         if twin.is_some_and(|(_, it)| {
             it.key_since.is_some() && it.is_dropped() && receipt.number == Some(it.number)
         }) {
@@ -385,7 +397,8 @@ impl Inquiry {
         // A process that has slept does not know what its term has taken since. Nor does a mark stay
         // true for a client that has had no answer, and may send the input again.
         let has_slept = self.is_stale && !self.keeper.is_fresh();
-        if !has_slept && receipt.number.is_some() {
+        // Nor does this start lack an input whose key it has from a later sending.
+        if !has_slept && receipt.number.is_some() && !has_twin {
             receipt.claims.insert(self.keeper.standing.salt(), false);
         }
         // Until a leap has come, only an early row makes an image drop the input.

@@ -27,7 +27,7 @@ const MOST_GAPS: usize = 64;
 pub(crate) struct Sight {
     pub run: Run,
     pub row: Row,
-    /// Whether the fleet's rows have room to say what their tallies are made of.
+    /// Whether the row says what its tallies are made of. A short one does not, nor one of an earlier release.
     pub has_makeup: bool,
     /// No run that it builds on had members after this one.
     pub after: Option<Run>,
@@ -225,7 +225,13 @@ impl Log {
             self.forgotten = None;
         }
         if !is_own || is_new_season {
-            self.take_makeups(name, if is_own { 0 } else { sight.makeup() });
+            let makeup = match (is_own, sight.has_makeup || is_new_season) {
+                (true, _) => 0,
+                (false, true) => sight.makeup(),
+                // The row has had at least what the log knows of.
+                (false, false) => self.makeup_word(),
+            };
+            self.take_makeups(name, makeup);
         }
         if !is_own {
             followed.gap = Some(self.open_gap(sight));

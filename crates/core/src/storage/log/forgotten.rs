@@ -56,18 +56,21 @@ impl Lapse {
 impl Log {
     /// Notes what the row of a gap may have beyond the log's own. Call it before the log takes that row.
     pub(super) fn forget_keys(&mut self, sight: &Sight, until: Stamp) {
-        let is_of_season = |season| season == sight.season;
+        // A key that came in the row's season may be waiting to go on into the next.
+        let is_of_season =
+            |season| season == sight.season && sight.row.name.run >= sight.season_from;
         let inherited = self.inherited.take().filter(|it| is_of_season(it.season));
         let earlier = self.forgotten.take().filter(|_| is_of_season(self.season));
         let (row, mut amounts) = (
-            sight.base(self),
+            sight.row.values,
             earlier.map(|it| it.amounts).unwrap_or_default(),
         );
         for (field, amount) in amounts.iter_mut().enumerate().take(self.fields.len()) {
             let own = self.base[field] * u32::from(is_of_season(self.season));
             let known = own.max(inherited.as_ref().map_or(0, |it| it.values[field]));
-            *amount = match Makeup::of(sight.makeup(), field) {
+            *amount = match Makeup::of(sight.row.makeup, field) {
                 _ if self.fields[field].kind == FieldKind::Reading => row[field].max(*amount),
+                _ if self.fields[field].kind == FieldKind::Memo => 0,
                 Makeup::Totals if !sight.has_makeup && row[field] > 0 => u32::MAX,
                 Makeup::Totals => *amount,
                 Makeup::Additions => amount.saturating_add(row[field].saturating_sub(known)),

@@ -210,9 +210,9 @@ pub enum Refusal {
         "the field has been set since this input was first sent, or may have been, so it is not taken"
     )]
     Superseded,
-    /// A correction came after a total that was sent later, and that may allow for it already.
+    /// A correction came after a total that may allow for it already, or the total that it corrects is lost.
     #[error(
-        "the tally has had a total since this correction was first sent, or may have had, so it is not taken. If the tally is still wrong, correct it under a new key"
+        "the tally may have had or lost a total since this correction was first sent, so it is not taken. If the tally is still wrong, correct it under a new key"
     )]
     Overtaken,
     /// A total does not go on from the additions and corrections that its tally has had.

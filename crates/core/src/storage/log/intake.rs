@@ -160,7 +160,10 @@ impl Keeper {
         if season > self.log.season && is_of_one_season {
             ahead = self.log.carried_into(season, run, edit)?.map(|it| it.0);
         }
+        let is_last_total = matches!(input.change, Change::Total { season: own, .. } if own == season)
+            && self.log.as_last_total(input, edit)?.is_some();
         let answer = match input.resolve(&self.log.fields) {
+            Ok(_) if is_last_total => Ok(Ack::new(Receipt::unanswered(run), true)),
             Ok((field, Change::Total { season, total })) => {
                 (self.check_total(screened, (field, ahead.as_deref()), (season, total), run)).map(
                     |()| {
@@ -230,6 +233,12 @@ impl Keeper {
             season: Some(ahead.unwrap_or(&self.log).season),
             revision: 0,
             key_since: key_since.filter(|_| self.standing.term().is_none()),
+            corrected: Some(self.log.totals[field]).filter(|_| {
+                let last_total = self.log.readings[field].map(|it| it.run);
+                matches!(change, Change::Subtract(_))
+                    && last_total > self.log.row.run
+                    && ahead.is_none()
+            }),
         };
         let is_in_doubt = |lost| match since {
             Some(since) => self.log.is_within_watermark(since),
@@ -268,7 +277,7 @@ impl Keeper {
         {
             return Err(Refusal::SeasonClosed);
         }
-        self.check_use(screened, (field, given), ahead, run)?;
+        self.check_use(screened, (field, given), (dropped, ahead), run)?;
         if key_since.is_some_and(|it| self.log.may_have_forgotten(it, field, change)) {
             return Err(Refusal::Undated);
         }

@@ -34,6 +34,9 @@ const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
 /// And below those, the seasons that stations were in.
 const DATED_IN: core::ops::Range<u64> = 4_400_000_000..LEAPS.start;
 
+/// And then the digests of tallies that were corrected.
+const CORRECTED: core::ops::Range<u64> = 4_300_000_000..DATED_IN.start;
+
 /// A receipt has at most twice so many marks of each kind, and so fits a request.
 const MARKS_KEPT: usize = 16;
 
@@ -82,6 +85,8 @@ pub(crate) struct Clues {
     pub seen: Vec<u64>,
     /// With a number: a season whose first commit came after the first sending, and before any run had counted the input.
     pub season: Option<u64>,
+    /// With a number: the digest of the tally that it [corrected](super::records::Logged::corrected).
+    pub corrected: Option<u64>,
     /// The season that its station was in, which the run does not show if that had missed an epoch.
     /// Dates and corrections have it.
     pub dated_in: Option<u32>,
@@ -278,7 +283,10 @@ impl Receipt {
         let leap = (self.clues.leap > 0).then_some((LEAPS.start + self.clues.leap, true));
         let dated_in = (self.clues.dated_in).map(|it| (DATED_IN.start + u64::from(it), true));
         let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
-        parts.chain(dated_in).chain(self.marks.clone()).collect()
+        let corrected = (self.clues.corrected).map(|it| (CORRECTED.start + it, true));
+        (parts.chain(dated_in).chain(corrected))
+            .chain(self.marks.clone())
+            .collect()
     }
 
     fn read_part(&mut self, part: &str) -> Option<()> {
@@ -290,6 +298,9 @@ impl Receipt {
                 (SEEN, digest) => self.clues.seen.push(digest),
                 (SEASON, season) => self.clues.season = Some(season),
                 (TAKER, term) => self.clues.taker = Some(term),
+                _ if CORRECTED.contains(&number) => {
+                    self.clues.corrected = Some(number - CORRECTED.start)
+                }
                 _ if DATED_IN.contains(&number) => {
                     self.clues.dated_in = Some((number - DATED_IN.start) as u32)
                 }
@@ -321,6 +332,10 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
         Change::Total { total, .. } => (4, total),
     };
     mix(hash_key(field), kind << u32::BITS | u64::from(value)) % SPAN
+}
+
+pub(crate) fn digest_of_tally(tally: u32) -> u64 {
+    u64::from(tally) % (CORRECTED.end - CORRECTED.start)
 }
 
 pub(crate) fn digest_of_number(number: InputNumber) -> u64 {

@@ -53,6 +53,8 @@ pub struct Logged {
     /// If it came while the log could not tell whether it had lost keys, and did not say that it was a resend:
     /// the earliest that its key can have been sent. A dropped one has that only if a row may have such a sending.
     pub key_since: Option<Stamp>,
+    /// For a correction that came behind a total which no run had counted: the tally that it took from.
+    pub corrected: Option<u32>,
 }
 
 /// Whether an input is still held.
@@ -415,6 +417,7 @@ mod tests {
                     season: None,
                     revision: 0,
                     key_since: None,
+                    corrected: None,
                 };
                 edit.set(Record::Input(place), &input);
                 if let Some(hash) = input.key.hash() {

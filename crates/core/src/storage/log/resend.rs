@@ -13,7 +13,7 @@ use super::key::hash_key;
 use super::receipt::digest_of_number;
 use super::records::Given;
 use crate::snapshot::count;
-use crate::{Input, Receipt, Run};
+use crate::{Change, Input, Receipt, Run};
 
 /// Fields to add to an input whenever it is sent again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +66,13 @@ impl Keeper {
 impl Input {
     /// Says that no lost log has had its key, by the `resend` that the station gives now. Only a tally's needs that.
     pub fn with_new_key(mut self, resend: Option<Resend>) -> Self {
-        if self.key.is_some() && self.change.amount().is_some() && self.date.is_none() {
-            self.date = resend.and_then(|it| it.date.map(Box::new));
+        let is_first = self.key.is_some() && self.date.is_none() && self.unanswered.is_none();
+        if let Some(resend) = resend.filter(|_| is_first && self.change.amount().is_some()) {
+            self.date = resend.date.map(Box::new);
+            if matches!(self.change, Change::Subtract(_)) {
+                (self.unanswered, self.epoch) = (Some(resend.unanswered), Some(resend.epoch));
+                self.first_date = true;
+            }
         }
         self
     }
@@ -143,9 +148,13 @@ impl Input {
     }
 
     /// If it has a key and does not say that it is a resend: the earliest that it can have been sent, if that is
-    /// before `now`. The run of a wait is no date for that.
+    /// before `now`. The run of a wait is no date for that, nor is a correction's, which its client
+    /// keeps whether or not it knows of an earlier sending.
     pub(super) fn key_since(&self, now: Stamp) -> Option<Stamp> {
-        let date = self.date.as_ref().filter(|it| it.epoch.is_some());
+        let date = self
+            .date
+            .as_ref()
+            .filter(|it| it.epoch.is_some() && !matches!(self.change, Change::Subtract(_)));
         let date = date.map(|it| it.since().not_before(it.leap()));
         let is_first = self.key.is_some() && self.since(now).is_none() && self.replaces.is_none();
         let since = date.filter(|it| it.run <= now.run).unwrap_or_default();

@@ -16,7 +16,7 @@ use super::{Log, Stamp};
 use crate::algorithms::{Values, by_field};
 use crate::snapshot::count;
 use crate::storage::store::Edit;
-use crate::{Ack, InputNumber, Receipt, Record, Run, Screened, StoreError};
+use crate::{Ack, Input, InputNumber, Receipt, Record, Run, Screened, Store, StoreError};
 
 /// What the runs of a season that is over have counted of one rover.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub enum TotalFate {
 /// How a tally stands against a total that the station has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TotalReport {
-    /// Whether `counted` has reached the total.
+    /// Whether a run has counted the total. A correction may have taken from it since.
     pub fate: TotalFate,
     /// The tally that the station holds, which a greater total may have raised.
     pub tally: u32,
@@ -150,6 +150,7 @@ impl Keeper {
             season: Some(log.season),
             revision,
             key_since: None,
+            corrected: None,
         };
         log.append(&logged, edit);
         Ack::new(self.receipt(&logged, Receipt::default()), false)
@@ -180,17 +181,38 @@ impl Log {
         }
     }
 
-    /// How `field` stands against a `total` of `season` and `revision`, by the runs before `open_run`.
+    /// The run from which the tally has `total`, if that is the last which it has taken. Its writer follows it
+    /// by repeating it, also after an addition or a correction.
+    pub(super) fn as_last_total(
+        &self,
+        total: &Input,
+        store: &dyn Store,
+    ) -> Result<Option<Run>, StoreError> {
+        let last = self
+            .place_of(&total.field)
+            .and_then(|it| self.readings[it]?.number);
+        let place = last.map_or(Ok(None), |it| self.place_of_number(it, store))?;
+        let last = place.map_or(Ok(None), |it| self.get(it, store))?;
+        let is_same = |it: &Logged| {
+            (it.change, it.revision, it.state) == (total.change, total.revision, State::Held)
+                && it.own_season() >= Some(self.season)
+        };
+        Ok(last.filter(is_same).map(|it| it.due))
+    }
+
+    /// How `field` stands against a `total` of `season` and `revision`, by the runs before `open_run`. If it is
+    /// the [last](Self::as_last_total), it is `due` in that run.
     pub(super) fn report_total(
         &self,
         field: usize,
         (season, total): (u32, u32),
-        revision: u32,
+        (revision, due): (u32, Option<Run>),
         open_run: Run,
     ) -> Result<TotalReport, Refusal> {
+        let is_outdated = season == self.season && revision != self.revisions.0[field];
         let (tally, (run, counted)) = match season.cmp(&self.season) {
             Ordering::Greater => (total, (None, 0)),
-            Ordering::Equal if revision != self.revisions.0[field] => {
+            Ordering::Equal if is_outdated && due.is_none() => {
                 return Err(self.refuse_revision(field));
             }
             Ordering::Equal => (self.totals[field], (self.row.run, self.base[field])),
@@ -202,7 +224,11 @@ impl Log {
         let run = run.filter(|&it| it < open_run && counted > 0);
         let counted = run.map_or(0, |_| counted);
         // A correction that waits will take from what was counted, and this total may be what makes up for it.
-        let fate = match (total..=tally).contains(&counted) {
+        let is_counted = match is_outdated {
+            true => due <= self.row.run.filter(|&it| it < open_run),
+            false => (total..=tally).contains(&counted),
+        };
+        let fate = match is_counted {
             true => TotalFate::Counted,
             false => TotalFate::Waiting,
         };

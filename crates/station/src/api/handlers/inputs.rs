@@ -11,7 +11,6 @@ use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
 use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
-use crate::api::records::Records;
 
 impl Handlers {
     pub(super) async fn total(&self, total: Total, wait: Duration) -> Answer {
@@ -25,7 +24,7 @@ impl Handlers {
             failure
         })?;
         let look =
-            || match Records::of(&self.shared).inquiry().total(&input) {
+            || match self.read(|it| it.inquiry().total(&input, &self.shared.store))? {
                 // The station has taken it, so only its next sending is refused.
                 Err(Refusal::TallyChanged { tally, .. }) => Ok((TotalReport::waiting(tally), true)),
                 // A gap may drop it, and its writer must then send it again.
