@@ -29,7 +29,7 @@ A client may date a key only if its notes have outlived the log. They have if th
 - **Notes that exist are whole.** An image puts them back along with the log.
 - **A date is current or it is none.** A slow disk can carry a first sending across a run's start, and seeds 184 of `search --cells` and 26 of `--epochs --cells` then dropped dated inputs. The log now keeps the date, and holds it against the row that it finds.
 - **A client that cannot vouch may as well wait before it sends a correction.** Nothing then tied the correction to its season, and a later process took it from the next. It now sends it with its date, which for a correction vouches for no key.
-- **Such a client may note the key as it sends it.** An independent test repeated it after a second loss, and the note passed for the first sending's. Where the loss is evident, the note now says "at any time".
+- **Such a client may note the key as it sends it.** An independent test repeated it after a second loss, and the note passed for the first sending's. Where the loss is evident, the note is now of a kind that vouches for nothing. We first had it say "at any time", and a sound correction then ended `unknown`.
 - **The guard can end with the row's season.** Seeds 1541 and 1915 of the model carried an undated repeat into the next, since the gap was found only there.
 
 ## What it costs

@@ -251,10 +251,15 @@ class Station(Sender):
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
         note = partial(Note, self.state, status["fleet"], status["station"])
+        unsure: list[Json] = []
         if call.must_note:
             with suppress(*_NOTE_ERRORS):
                 now = {"epoch": status["epoch"], "run": status["next_run"]["run"]}
-                call.is_new |= note_sending(note("", "sent/"), now, status.get("lapse"))
+                is_whole = note_sending(note("", "sent/"), now, status.get("lapse"))
+                unsure = note(body["key"], "unsure/").read()
+                call.is_new |= is_whole and not unsure
+        if unsure and _needs_date(body):
+            resend["date"] = body["date"] = unsure[0]["date"]
         if _needs_date(body):
             if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
                 call.waited_from = first.next_run
@@ -266,8 +271,11 @@ class Station(Sender):
         # This sending must not pass for the first, if the station may have lost that.
         earlier = {} if is_sure else {"unanswered": 0, "epoch": 0}
         has_lost = status.get("forgot_keys") or status.get("lapse", {"after": 0})["after"] is None
-        is_unsure = has_lost and "replaces" not in body
-        body.update(self._note(status, resend | (earlier if is_unsure else {}), call))
+        if call.must_note and not is_sure and (has_lost or unsure) and "replaces" not in body:
+            with suppress(*_NOTE_ERRORS):
+                note(body["key"], "unsure/").append(resend, only_after=0)
+                call.must_note = False
+        body.update(self._note(status, resend, call))
         # An earlier station knows no such field.
         if "date" in body and "down_from" in status:
             body.setdefault("first_date", True)

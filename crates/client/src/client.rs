@@ -179,28 +179,30 @@ impl Client {
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
         delivery.noting.is_sure |= self.trusts_keys;
-        if delivery.needs_notes() {
-            let noted = (self.notes.as_ref()).map(|it| notes::note_sending(it, status));
-            delivery.noting.is_sure |= matches!(noted, Some(Ok(true)));
-        }
-        let (mut resend, wait) = (status.resend.clone(), self.date_of_wait(delivery, status));
+        let folder = self.notes.as_ref().filter(|_| delivery.needs_notes());
+        let unsure = (folder.filter(|_| delivery.submission().add.is_some()))
+            .map(|it| Note::under("unsure/", it, status, delivery.key()));
+        let earlier = unsure.as_ref().and_then(|it| it.read::<Resend>().pop());
+        let is_whole = folder.is_some_and(|it| matches!(notes::note_sending(it, status), Ok(true)));
+        delivery.noting.is_sure |= is_whole && earlier.is_none();
+        let earlier_date =
+            (earlier.clone().and_then(|it| it.date)).filter(|_| delivery.needs_date());
+        let (mut resend, wait) = (
+            status.resend.clone(),
+            earlier_date.or(self.date_of_wait(delivery, status)),
+        );
         if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
             resend.date.clone_from(&wait);
         }
-        // A later process must not take this sending for the first, if the station has lost any.
-        let has_lost = status.forgot_keys || status.lapse.is_some_and(|it| it.after.is_none());
-        let is_unsure = delivery.needs_notes()
-            && !delivery.noting.is_sure
-            && delivery.submission().add.is_some();
-        let noted = resend.clone().map(|it| match has_lost && is_unsure {
-            true => Resend {
-                unanswered: 0,
-                epoch: 0,
-                ..it
-            },
-            false => it,
-        });
-        self.note(delivery, status, noted.as_ref());
+        if let Some(note) = unsure.filter(|_| !delivery.noting.is_sure) {
+            // A later process must not take this sending for the first, if the station has lost any.
+            let has_lost = status.forgot_keys || status.lapse.is_some_and(|it| it.after.is_none());
+            let is_noted = |it| note.append_if(it, |lines| lines == 0).is_ok();
+            if earlier.is_some() || has_lost && resend.as_ref().is_some_and(is_noted) {
+                delivery.noting.is_due = false;
+            }
+        }
+        self.note(delivery, status, resend.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes())
             && let Err(refusal) = check_knows_every_key(delivery.submission(), status, why)
         {

@@ -8,7 +8,8 @@
 //! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
 //!
 //! `FLEET/STATION/sent/` has the epoch and the run of each date on which any key was noted. They show whether
-//! the notes have outlived a log, and so whether a key that they lack is new.
+//! the notes have outlived a log, and so whether a key that they lack is new. If they cannot show that, its
+//! sending is noted under `FLEET/STATION/unsure/KEY-IN-HEX`, which dates a correction and vouches for nothing.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
