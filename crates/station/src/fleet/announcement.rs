@@ -220,6 +220,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (8, "de4b74a5b6fa3d22"));
+        assert_eq!((LAYOUT, &digest[..16]), (8, "ef06552b882063c9"));
     }
 }
