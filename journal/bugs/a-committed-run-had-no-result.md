@@ -13,7 +13,8 @@
 | Relays keep the whole proposal, and deliver it on request | 12 KB at 1.5 KB a run, and rovers would need the old epoch's roster to open it |
 | Count no members until a rover has read the last run | Two rovers that take turns at single runs would count only one of them, for good |
 | Leave rovers out whenever a setting lacks room | The first draft. It cost members at every change of shifts, since relays cannot tell a run that the other shift has read |
-| **Leave them out only if a member of that run comes back without it** | Kept |
+| Leave any out once a member of that run comes back without it | An independent test of the fence crashed a lone rover at night, and the morning's run counted 40 of 80 |
+| **Leave out only that run's own members** | Kept |
 
 A result that differs from the one which some rover saw would be worse than none. Receipts age by the newest run, so a replay can carry a repeated order that the run itself passed over. Such a result is not told. [A run on the fence](../../docs/internals/phases.md#a-result-that-no-rover-has-read) lists what is left.
 

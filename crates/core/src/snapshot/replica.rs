@@ -17,7 +17,7 @@ use crate::chain::{Entrant, Header};
 use crate::wire::mix::mix;
 use crate::{Fleet, KEPT_RUNS, Run, RunCount, StationId};
 
-/// A proposal with entries leaves this much of its room, so that one with none fits on it, whatever its header.
+/// A proposal with entries or a new state leaves this much of its room, so that one with neither fits on it, whatever its header.
 pub(super) const HEAD_GROWTH: usize = 32;
 
 /// Rovers are left out to keep the results of at most so many runs that none has read. With visitors that never
@@ -50,6 +50,8 @@ pub(crate) struct Inputs<'a> {
 /// What a draft has left, as it is cut.
 struct Cut {
     entries: Vec<(StationId, SealedEntry)>,
+    /// The others. Any that gave way to a result come back if that is given up.
+    put_off: Vec<(StationId, SealedEntry)>,
     enclosures: Enclosures,
     has_orders: bool,
     /// So many urgent orders have room. The others take what is left.
@@ -195,6 +197,7 @@ impl Replica {
         let mut cut = Cut {
             salts: self.fleet.class().rovers(),
             entries,
+            put_off: Vec::new(),
             enclosures,
             has_orders: urgent == inputs.urgent.len(),
             urgent,
@@ -204,7 +207,9 @@ impl Replica {
         let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH);
         loop {
             let draft = self.lay(head, &cut, inputs);
-            let room = len.saturating_sub(HEAD_GROWTH * usize::from(!cut.entries.is_empty()));
+            let adds =
+                !cut.entries.is_empty() || cut.enclosures.state != self.base.enclosures.state;
+            let room = len.saturating_sub(HEAD_GROWTH * usize::from(adds));
             let mut bytes = draft.to_bytes(&self.sealed);
             // Salts must not take the room of the orders for good.
             let enclosed = super::len_of(&(&draft.enclosures, &draft.enclosures.bundles));
@@ -227,26 +232,25 @@ impl Replica {
         let (run, base) = (draft.snapshot.run(), self.snapshot());
         let owed = &cut.enclosures.steps;
         let displaces = |alias| owed.iter().any(|it| it.needs(&base.row(alias)));
-        let unread = Vec::from_iter(
-            owed.iter()
-                .filter(|it| it.setting.is_some())
-                .map(|it| Some(it.page.run)),
-        );
-        // Another shift may have read a run. Only a member that comes back without it shows that it may be lost.
-        let is_missed = (cut.entries.iter()).any(|it| unread.contains(&base.rows.run(it.0)));
-        let is_worth_members = is_missed && unread.len() <= MOST_UNREAD && cut.entries.len() > 1;
+        let unread = owed.iter().filter(|it| it.setting.is_some());
+        let unread = Vec::from_iter(unread.map(|it| Some(it.page.run)));
         let aliases = || cut.entries.iter().map(|it| it.0);
         let displacers = Vec::from_iter(aliases().filter(|&it| displaces(it)));
         // Only an algorithm's own state needs every step. Senders repeat their orders, and the census elects.
-        let may_forget = !owed.is_empty()
-            && unread.is_empty()
-            && self.fleet.needs().states.iter().all(|it| it == CENSUS);
+        let may_forget =
+            !owed.is_empty() && self.fleet.needs().states.iter().all(|it| it == CENSUS);
         let claimants = cut.entries.iter().filter(|it| it.1.entry.claim.is_some());
         let claimants = Vec::from_iter(claimants.map(|it| it.0));
         let mut leaving = Vec::new();
-        // A rover that is left out for a result's sake reads that, and is counted in the next run.
-        if !unread.is_empty() && !is_worth_members {
-            cut.enclosures.note_read(run);
+        if !unread.is_empty() {
+            // Only a run's own members give way to its result. They read it, and are counted in the next run.
+            leaving.extend(aliases().filter(|&it| unread.contains(&base.rows.run(it))));
+            if leaving.is_empty() || unread.len() > MOST_UNREAD || cut.entries.len() == 1 {
+                leaving.clear();
+                cut.enclosures.note_read(run);
+                cut.entries.append(&mut cut.put_off);
+                cut.entries.sort_unstable_by_key(|it| it.0);
+            }
         } else if may_forget && (!displacers.is_empty() || !cut.has_orders) {
             cut.enclosures.forget_steps();
         } else if core::mem::take(&mut cut.has_orders) {
@@ -258,7 +262,7 @@ impl Replica {
             cut.halvings += 1;
         } else if cut.urgent > 0 {
             cut.urgent /= 2;
-        } else if cut.enclosures.note_read(run) || core::mem::take(&mut cut.has_setting) {
+        } else if core::mem::take(&mut cut.has_setting) {
         } else if !cut.entries.is_empty() {
             leaving = Some(claimants)
                 .filter(|it| !it.is_empty())
@@ -276,8 +280,8 @@ impl Replica {
         leaving.sort_by_key(|&alias| mix(super::count(run), alias.into()));
         leaving.truncate(leaving.len().div_ceil(2));
         leaving.sort_unstable();
-        cut.entries
-            .retain(|it| leaving.binary_search(&it.0).is_err());
+        let left = (cut.entries).extract_if(.., |it| leaving.binary_search(&it.0).is_ok());
+        cut.put_off.extend(left);
         true
     }
 

@@ -88,7 +88,7 @@ impl Step {
         if row.name.run == Some(self.page.run) {
             self.displaced.push((alias, block(row.values)));
         } else if let Some(setting) = &mut self.setting {
-            setting.cover(self.page.run, alias, row);
+            setting.cover(self.page.run, alias, row, block(row.values));
         }
     }
 }
@@ -114,10 +114,10 @@ impl Enclosures {
         steps.for_each(|it| it.setting = None);
     }
 
-    /// Notes that some rover has the result of each run up to this one. Returns whether that is news.
-    pub fn note_read(&mut self, run: Option<Run>) -> bool {
+    /// Notes that some rover has the result of each run up to this one.
+    pub fn note_read(&mut self, run: Option<Run>) {
         let read = self.steps.iter_mut().filter(|it| Some(it.page.run) <= run);
-        read.filter_map(|it| it.setting.take()).count() > 0
+        read.for_each(|it| it.setting = None);
     }
 
     pub fn forget_steps(&mut self) {

@@ -372,7 +372,8 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
     for _ in 0..200 {
         let mut junk =
             |most| Vec::from_iter((0..rng.random_range(0..most)).map(|_| rng.random::<u8>() >> 2));
-        let all = (0..42).map(|alias| (alias, with_check(table, alias, junk(24)), junk(900)));
+        let raw = Vec::from_iter((0..42).map(|alias| (alias, junk(24))));
+        let all = (raw.iter()).map(|it| (it.0, with_check(table, it.0, it.1.clone()), junk(900)));
         let all = Vec::from_iter(all);
         let rows = Vec::from_iter(all.iter().map(|it| (it.0, &it.1[..])));
         let bundles = all
@@ -399,6 +400,12 @@ fn whatever_rovers_send_there_is_a_proposal_of_one_length_which_opens() {
             .replica
             .next_header(table.run, &table.voter(), &[])
             .unwrap();
+        let rows = &Vec::from_iter(raw.iter().map(|it| (it.0, &it.1[..])));
+        let unchecked = table
+            .replica
+            .draft(header, Inputs { rows, ..inputs }, table.len);
+        assert_eq!(unchecked.len(), table.len);
+        drop(table.row_cipher.open_proposal(&unchecked));
         let bytes = table.replica.draft(header, inputs, table.len);
         assert_eq!(bytes.len(), table.len);
         table.snapshot = table
@@ -800,6 +807,17 @@ fn a_row_that_a_relay_has_garbled_does_not_open() {
     assert!(!opens(1, &|it| it[1] &= 0xff), "its check is cut off");
 }
 
+/// It then passes for a row of release 0.15.0.
+#[test]
+#[should_panic(expected = "it opens")]
+fn known_issue_an_absent_rover_s_row_whose_check_is_cut_off_does_not_open() {
+    let table = &mut Table::new(4, &["census"], 0);
+    table.play(|_| true);
+    let (bytes, alias) = (table.draft(|id| id != 0).0, table.row_cipher.alias(0));
+    let bytes = altered(table, &bytes, alias, |it| it[1] &= 0xff);
+    assert!(table.row_cipher.open_proposal(&bytes).is_none(), "it opens");
+}
+
 #[test]
 fn each_tally_s_makeup_crosses_the_fence_and_follows_its_field() {
     let more = [
@@ -986,5 +1004,33 @@ fn the_whole_fleet_s_unread_result_goes_before_the_members_of_the_next_run() {
     assert_eq!(table.brought(|_| true), [(1, decision)]);
     assert!((1..800).contains(&table.try_play(|_| true).0.excluded.len()));
     assert_eq!(table.brought(|_| true), []);
+    assert_eq!(table.try_play(|_| true).0.excluded, [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "it is given up")]
+fn known_issue_another_large_shift_gets_the_result_that_the_first_has_missed() {
+    let table = &mut Table::new(800, &["census"], 0);
+    table.play(|_| true);
+    table.play_unread(|id| id < 400);
+    assert_eq!(table.brought(|id| id >= 400).len(), 1, "it is given up");
+}
+
+/// Each step waits for its rover's next turn, since only that can hand its state in.
+#[test]
+#[should_panic(expected = "it is left out")]
+fn known_issue_rovers_that_wake_in_turn_are_counted_with_a_state() {
+    let table = &mut Table::new(100, &["census", "sites"], 0);
+    for run in 0..300 {
+        let excluded = table.try_play(|id| id == run % 100).0.excluded;
+        assert!(run < 100 || excluded.len() == 99, "it is left out");
+    }
+}
+
+#[test]
+fn no_rover_is_left_out_for_the_result_of_a_run_that_it_was_not_in() {
+    let table = &mut Table::new(200, &["census"], 0);
+    table.play(|_| true);
+    table.play_unread(|id| id == 0);
     assert_eq!(table.try_play(|_| true).0.excluded, [0; 0]);
 }

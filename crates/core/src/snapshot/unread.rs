@@ -11,7 +11,6 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::rows::{Row, rovers};
-use super::sealed::block;
 use super::{Page, Snapshot, hash};
 use crate::fleet::table_history::ranges;
 use crate::{Fleet, Run, StationId};
@@ -66,14 +65,14 @@ impl Setting {
         row.name.run.is_some() && (self.season_from..Some(run)).contains(&row.name.run)
     }
 
-    /// Keeps a `row` that is about to be written over, if the result of `run` needs it.
-    pub fn cover(&mut self, run: Run, alias: StationId, row: &Row) {
+    /// Keeps the `block` of a `row` that is about to be written over, if the result of `run` needs it.
+    pub fn cover(&mut self, run: Run, alias: StationId, row: &Row, block: Vec<u8>) {
         if let Some(written) = row.name.run.filter(|_| self.has_absent(run, row)) {
             let (epoch, run) = (row.name.epoch, written);
             self.covered.push(Covered {
                 alias,
                 page: Page { epoch, run },
-                block: block(row.values),
+                block,
             });
         }
     }

@@ -344,3 +344,10 @@ impl Probe for Speaks {
         self.1 |= !block.plans[usize::from(self.0)].speak.is_empty();
     }
 }
+
+#[test]
+#[should_panic(expected = "a guard is late")]
+fn known_issue_every_guard_of_a_remnant_spreads_an_announcement_in_two_runs() {
+    let runs = runs_past_a_dead_end(&canyon(4, 1_600.0, 1), 12, 1);
+    assert!(runs.iter().all(|&it| it <= Some(2)), "a guard is late");
+}

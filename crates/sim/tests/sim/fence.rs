@@ -94,9 +94,9 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s, with_retries_s) in [
-        ("reference", 1.0, 1.45),
-        ("802.15.4", 21.0, 32.0),
-        ("sx1262-sf5", 78.0, 117.0),
+        ("reference", 0.97, 1.4),
+        ("802.15.4", 20.0, 30.0),
+        ("sx1262-sf5", 74.0, 112.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();
@@ -146,6 +146,15 @@ fn a_period_with_no_time_for_full_rows_gets_short_ones_and_then_no_room_for_salt
         assert_eq!(room(class), before - bytes_a_rover * 200);
         assert_eq!(runs_to_recover(&scenario, 0, 7), runs);
     }
+}
+
+#[test]
+#[should_panic(expected = "they have none")]
+fn known_issue_rows_have_a_check_however_full_the_period_is() {
+    let mut class = canyon(200, 4_000.0, 1).class;
+    (class.stated, class.save_ms) = (Some(Stated::period(3)), 1_100);
+    let size = class.choices().fence.unwrap().row_size;
+    assert_eq!(size, RowSize::Full, "they have none");
 }
 
 #[test]

@@ -179,7 +179,8 @@ fn twins_that_differ_in_their_urgent_orders_sound_the_same_unless_two_rovers_sha
     assert!(record(20, true) != quiet);
 }
 
-/// Posts hear when a change takes force. Of these lengths, some have just enough turns in one run.
+/// Posts hear when a change takes force. Of these lengths, some have just enough turns in one run. The rover's
+/// slots do differ, since it competes for the other turns like any rover.
 #[test]
 fn an_announcement_has_the_same_turns_beside_urgent_orders_and_both_arrive() {
     let scenario = canyon(16, 2_000.0, 16);
@@ -188,10 +189,11 @@ fn an_announcement_has_the_same_turns_beside_urgent_orders_and_both_arrive() {
             let mut sim = start(&mut scenario.clone());
             (senders.clone()).for_each(|id| sim.order(id, urgent(90)).unwrap());
             (on..16).for_each(|id| sim.crash(id));
-            sim[0].node.announce(&[(Serial::MAX, &noise(0, len))]);
+            let bytes = noise(0, len);
+            sim[0].node.announce(&[(Serial::MAX, &bytes)]);
             let run = sim.play_run(&mut ());
             assert!(heard(&sim, 0, run..run + 1).len() >= senders.len() / 2);
-            let mut has_it = |id| !sim[id].node.take_announcements().is_empty();
+            let mut has_it = |id| sim[id].node.take_announcements() == [&bytes[..]];
             assert!(len > 750 || (1..on).all(&mut has_it));
             has_it(20)
         };
@@ -275,4 +277,13 @@ fn urgent_orders_arrive_in_a_run_whose_acceptors_lock_nothing() {
         assert_eq!(crate::fence::decision(&sim, id, run), None);
         assert_eq!(heard(&sim, id, run..run + 1).len(), 3, "rover {id}");
     }
+}
+
+#[test]
+#[should_panic(expected = "some wait")]
+fn known_issue_twenty_long_ones_from_a_camp_are_heard_in_one_run() {
+    let mut sim = start(&mut canyon(24, 4_000.0, 24));
+    (0..20).for_each(|id| sim.order(id, urgent(200)).unwrap());
+    let run = sim.play_run(&mut ());
+    assert_eq!(heard(&sim, 23, run..run + 1).len(), 20, "some wait");
 }
