@@ -39,12 +39,14 @@ pub(crate) fn default_folder() -> Option<PathBuf> {
 pub(crate) fn note_sending(folder: &Path, status: &Status) -> io::Result<bool> {
     let note = Note::under("sent/", folder, status, "");
     let mut dates = note.read::<Stamp>();
-    if let Some(run) = status.next_run.as_ref().map(|it| it.run) {
-        let epoch = status.epoch;
-        let now = Stamp { epoch, run };
-        if dates.last() != Some(&now) {
-            dates = note.append_if(&now, |_| true)?;
-        }
+    // With no clock, a folder that has lost everything takes itself for a new one.
+    let Some(run) = status.next_run.as_ref().map(|it| it.run) else {
+        return Ok(false);
+    };
+    let epoch = status.epoch;
+    let now = Stamp { epoch, run };
+    if dates.last() != Some(&now) {
+        dates = note.append_if(&now, |_| true)?;
     }
     Ok((status.lapse).is_none_or(|lapse| dates.iter().any(|&it| lapse.has(it))))
 }

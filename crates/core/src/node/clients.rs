@@ -73,7 +73,8 @@ impl Node {
 
     /// When such a key was sent, or may turn out to have been.
     pub fn lapse(&self) -> Option<Lapse> {
-        (self.account.saver.keeper).lapse(self.now.and_then(Time::run))
+        let saver = &self.account.saver;
+        (saver.keeper).lapse(self.now.and_then(Time::run), saver.is_stale())
     }
 
     /// No earlier run was the next since the station lost its clock, if it has, or else while it was down

@@ -1,13 +1,13 @@
 //! Clients that add inputs at all times, whatever the clock and the faults are doing.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use quiet_mesh_client::{Client, Error};
-use quiet_mesh_core::{Ack, Change, Field, FieldKind, StationId};
+use quiet_mesh_client::{Client, Error, SOCKET, Status};
+use quiet_mesh_core::{Ack, Change, Field, FieldKind, Input, StationId};
 use quiet_mesh_station::Folder;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -36,6 +36,10 @@ struct Clients {
     rovers: Vec<(StationId, Client)>,
     /// By index into `rovers`, as every index here.
     unanswered: Vec<u8>,
+    /// Each one's socket, and when that was made if its station has since shown that it has lost no keys.
+    sockets: Vec<(PathBuf, Option<SystemTime>)>,
+    /// Inputs for any other station wait for its date. Each has the time of the socket that it asks at.
+    dating: Exchanges<(usize, Offer, Option<SystemTime>), Status>,
     sent: Exchanges<(usize, Offer), Ack>,
     to_retry: Vec<(Instant, usize, Offer)>,
     last_ack: Instant,
@@ -60,7 +64,11 @@ impl Load {
     ) -> Result<Self> {
         let client = |id| (id, Folder::of(&out.join(FLEET), id).client());
         let rovers = Vec::from_iter(experiment.scenario.rovers().into_iter().map(client));
+        let socket =
+            |it: &(StationId, _)| (Folder::of(&out.join(FLEET), it.0).path().join(SOCKET), None);
         let clients = Clients {
+            sockets: rovers.iter().map(socket).collect(),
+            dating: Exchanges(Vec::new()),
             history,
             field: Load::field(experiment)?,
             unanswered: vec![0; rovers.len()],
@@ -137,13 +145,39 @@ impl Clients {
         for (_, rover, offer) in due {
             self.send(rover, offer);
         }
+        for ((rover, offer, made), request) in self.dating.ready(Duration::ZERO) {
+            let Some(status) = request.finish().ok().filter(|it| it.resend.is_some()) else {
+                self.retry(rover, offer);
+                continue;
+            };
+            self.sockets[rover].1 = made.filter(|_| status.lapse.is_none());
+            let input = (offer.input.clone()).with_new_key(status.lapse.and(status.resend));
+            self.submit(rover, offer, &input);
+        }
         for ((rover, offer), request) in self.sent.ready(TURN) {
             self.settle(rover, offer, request.finish());
         }
     }
 
     fn send(&mut self, rover: usize, offer: Offer) {
-        match self.rovers[rover].1.begin_submit(&(&offer.input).into()) {
+        let (socket, whole_since) = &self.sockets[rover];
+        let made = socket.metadata().and_then(|it| it.modified()).ok();
+        if made.is_some() && made == *whole_since || offer.input.unanswered.is_some() {
+            let input = offer.input.clone();
+            return self.submit(rover, offer, &input);
+        }
+        match self.rovers[rover].1.begin_status() {
+            Ok(request) => self.dating.0.push(((rover, offer, made), request)),
+            Err(_) => self.retry(rover, offer),
+        }
+    }
+
+    fn retry(&mut self, rover: usize, offer: Offer) {
+        (self.to_retry).push((Instant::now() + RETRY_AFTER, rover, offer));
+    }
+
+    fn submit(&mut self, rover: usize, offer: Offer, input: &Input) {
+        match self.rovers[rover].1.begin_submit(&input.into()) {
             Ok(request) => self.sent.0.push(((rover, offer), request)),
             Err(error) => self.settle(rover, offer, Err(error)),
         }
@@ -158,7 +192,7 @@ impl Clients {
         }
         match self.history.replied(&offer, &super::reply(answer)) {
             true => self.unanswered[rover] -= 1,
-            false => (self.to_retry).push((Instant::now() + RETRY_AFTER, rover, offer)),
+            false => self.retry(rover, offer),
         }
     }
 }

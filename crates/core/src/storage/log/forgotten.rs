@@ -104,19 +104,20 @@ impl Log {
 
 impl Keeper {
     /// When any key that it lacks was sent. One that has yet to recover may turn out to lack some from before it
-    /// started, which was in `started` if it has yet to save that.
-    pub fn lapse(&self, started: Option<Run>) -> Option<Lapse> {
-        let Standing::Claimant {
-            since, term: None, ..
-        } = self.standing
-        else {
-            return self.log.forgotten.as_ref().map(|it| it.lapse);
+    /// started. If it `is_stale`, it has yet to save that it did so, in the run that is `now` under way.
+    pub fn lapse(&self, now: Option<Run>, is_stale: bool) -> Option<Lapse> {
+        let started = match self.standing {
+            _ if is_stale => now,
+            Standing::Claimant {
+                since, term: None, ..
+            } => since.or(now),
+            _ => return self.log.forgotten.as_ref().map(|it| it.lapse),
         };
         let epoch = match self.is_newcomer() {
             true => self.log.joined - 1,
             false => self.fleet.epoch(),
         };
-        let (after, run) = (self.log.resumed_from, since.or(started).unwrap_or(0));
+        let (after, run) = (self.log.resumed_from, started.unwrap_or(0));
         let until = Stamp { epoch, run };
         Some(Lapse { after, until })
     }
