@@ -32,7 +32,7 @@ It was taken for a copy after each boot. That is safe for one relay, and stops a
 | Refuse, except on the stand-in in the boot that made the folder | Built first. It stopped a trial with a mock modem, which an old case of an upgrade showed |
 | **Refuse, except in the boot that made the folder** | Chosen. `provision` records that boot, so nothing is guessed. A real station's folder is made on the operator's computer |
 
-A folder of an earlier release has no such record. It passes for a trial only while it lies in the operator's folder, and until a reboot. A real voter that is also the operator's computer, and has no serial, is refused only at its first reboot. A rover on a fence has no vote, and still starts anywhere.
+A folder of an earlier release has no such record. It passes for a trial only on the stand-in or while it lies in the operator's folder, and until a reboot. A real voter that is also the operator's computer, and has no serial, is refused only at its first reboot. A rover on a fence has no vote, and still starts anywhere.
 
 ## What it costs
 

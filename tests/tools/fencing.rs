@@ -58,6 +58,9 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
     let area = polygon("area", [6.995, 45.999, 7.001, 46.012]);
     let cliff = polygon("keep-out", [6.9975, 46.003, 7.02, 46.008]);
     let folder = &Scratch::planned(&format!("{area} {cliff} --park R7"));
+    let longer = polygon("keep-out", [6.9975, 46.003, 7.02, 46.009]);
+    let line = format!("plan fleet.csv --range 250 --runs 0 {area} {longer} --park R7 --out worse");
+    folder.refuses(&line, "of the 30 rovers");
     let plan = folder.parse("planned/plan.json");
     assert_eq!(plan["fence"]["parked_rovers"], json!(1));
     assert_eq!(plan["ground"], Value::Null);

@@ -54,6 +54,10 @@ struct Session {
 }
 
 impl Driver for Address {
+    fn is_stand_in(&self) -> bool {
+        true
+    }
+
     fn open(
         &mut self,
         station: StationId,
@@ -66,6 +70,10 @@ impl Driver for Address {
 }
 
 impl Driver for (Address, Option<Spot>) {
+    fn is_stand_in(&self) -> bool {
+        true
+    }
+
     fn open(
         &mut self,
         station: StationId,

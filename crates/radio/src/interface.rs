@@ -18,6 +18,11 @@ pub trait Driver: Send {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Box<dyn Radio>>;
+
+    /// Whether its air is simulated.
+    fn is_stand_in(&self) -> bool {
+        false
+    }
 }
 
 /// A radio with a clock. It has no thread of its own, and never blocks.

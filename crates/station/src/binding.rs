@@ -50,13 +50,12 @@ impl Binding {
 
     /// Fails unless a voter in `folder` could be told from an image of it, now and after every reboot. A fleet
     /// can be tried out with no serial on the computer that made it, for as long as that stays up.
-    pub fn check_voter(&self, folder: &Folder, machine: &Machine) -> Result<()> {
+    pub fn check_voter(&self, folder: &Folder, machine: &Machine, is_stand_in: bool) -> Result<()> {
         let is_proven = machine.likeness(&self.machine) == Likeness::Same;
         let made_in = fs::read_to_string(folder.made_in()).ok();
-        // Earlier releases made no such note. A real station's folder has left the operator's.
-        let is_with_operator = || folder.path().join("..").join(ROSTER_FILE).exists();
-        let is_where_made =
-            made_in.map_or_else(is_with_operator, |it| Some(&*it) == machine.boot());
+        // Earlier releases made no such note. A real station has a real radio, and has left the operator's folder.
+        let is_old_trial = || is_stand_in || folder.path().join("..").join(ROSTER_FILE).exists();
+        let is_where_made = made_in.map_or_else(is_old_trial, |it| Some(&*it) == machine.boot());
         ensure!(
             machine.has_serial() || is_where_made && is_proven,
             "this machine shows no serial, so after a reboot it could not be told from an image of it, and two that vote \
@@ -235,7 +234,7 @@ fn a_voter_with_no_serial_is_refused_at_its_first_start_on_any_machine_but_a_tri
     fs::write(folder.made_in(), made_on.boot().unwrap()).unwrap();
     let refusal = |machine| {
         let binding = Binding::check(&folder, machine).unwrap();
-        let checked = binding.check_voter(&folder, machine);
+        let checked = binding.check_voter(&folder, machine, false);
         checked.err().map(|it| it.to_string()).unwrap_or_default()
     };
     assert!(refusal(&bare).contains(SERIAL_VARIABLE));
@@ -243,6 +242,10 @@ fn a_voter_with_no_serial_is_refused_at_its_first_start_on_any_machine_but_a_tri
 
     fs::remove_file(folder.made_in()).unwrap();
     assert!(refusal(&made_on).contains(SERIAL_VARIABLE));
+    let on_the_stand_in = Binding::check(&folder, &made_on)
+        .unwrap()
+        .check_voter(&folder, &made_on, true);
+    assert!(on_the_stand_in.is_ok());
     fs::write(dir.path().join(ROSTER_FILE), "").unwrap();
     assert_eq!(refusal(&made_on), "");
 

@@ -106,7 +106,7 @@ impl Daemon {
         let binding = Binding::check(folder, &machine)?;
         let identity = epochs::current(folder, catalog)?;
         if identity.fleet.may_vote(identity.id()) && !folder.is_scratch() {
-            binding.check_voter(folder, &machine)?;
+            binding.check_voter(folder, &machine, driver.is_stand_in())?;
         }
         sync_identity(folder, &identity)?;
         // Earlier releases made no such note. Without one, an export begins at its first record.
