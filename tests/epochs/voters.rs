@@ -88,13 +88,24 @@ fn a_relay_says_that_it_is_behind_and_votes_only_once_it_has_saved_its_mark() {
         (json!(255), sound)
     );
 
+    // Its mark stands in for the second copy.
+    fleet.stop(relay..relay + 1);
+    let log = folder.path().join("identity/own-entry");
+    fs::remove_file(&log)
+        .and_then(|()| fs::create_dir(&log))
+        .unwrap();
+    fleet.start_station(relay);
+    assert_eq!(fleet.census(3)[1], 255);
+    assert!(fleet.alarms(relay).contains("own-entry is not up to date"));
+    fs::remove_dir(log).unwrap();
+
     fleet.stop(relay..relay + 1);
     fleet.start_station(relay);
     let mark = folder.path().join("identity/mark");
     fs::remove_file(&mark)
         .and_then(|()| fs::create_dir(&mark))
         .unwrap();
-    assert_eq!(fleet.census(3), "too-few-votes");
+    assert_eq!(fleet.census(4), "too-few-votes");
     assert_eq!(standing(&fleet), json!(["cannot-save", false, false, true]));
 }
 

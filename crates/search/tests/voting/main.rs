@@ -88,7 +88,8 @@ cases! {
     one_disk_is_old_and_another_is_lost {
         rovers: 0b1, faults: &[(OldDisk, 1), (LostDisk, 1), (Restart, 1)], excused: &[CommitShowsRovers]
     } reaches COMMITS, [BehindCounts => RunUndone]
-        { broken: Some(MarksLackAncestors), faults: &[(OldDisk, 1), (LostDisk, 1)] } => RunUndone;
+        { broken: Some(MarksLackAncestors), faults: &[(OldDisk, 1), (LostDisk, 1)] } => RunUndone
+        { excused: &[] } => CommitShowsRovers;
 
     /// One rover is off for good, and may be the only holder of the last commit.
     any_disks_are_lost_beside_an_old_one {
@@ -119,7 +120,14 @@ cases! {
         { broken: Some(VoteMovesUncommitted), excused: &[CommitShowsRovers] } => TwoResults;
 
     the_vote_moves_while_disks_fail {
-        voters: 0b0111, next_voters: Some(0b1110), faults: &[(OldDisk, 1), (LostDisk, 1)]
+        voters: 0b0111, next_voters: Some(0b1110), rovers: 0b1, faults: &[(OldDisk, 1), (LostDisk, 1)], runs: 2,
+        excused: &[CommitShowsRovers]
+    } reaches |_, it| it.header.voters.epoch == 1, [];
+
+    #[ignore = "deep"]
+    deep_the_vote_moves_while_disks_fail_for_three_runs {
+        voters: 0b0111, next_voters: Some(0b1110), rovers: 0b1, faults: &[(OldDisk, 1), (LostDisk, 1)],
+        excused: &[CommitShowsRovers]
     } reaches |_, it| it.header.voters.epoch == 1, [];
 
     rovers_work_in_shifts { relays: 0b11, voters: 0b11, rovers: 0b11, failing_run: Some(2), runs: 4 }
@@ -158,8 +166,9 @@ cases! {
     } reaches |_, it| it.run == 2 && it.members != 0, [];
 
     /// One relay that is off and one that is behind leave no quorum, so it may stall.
-    disks_fail_around_a_forced_change { doomed: 0b1100, faults: &[(LostDisk, 1), (Restart, 1)], excused: &[Stall] }
-        reaches |_, it| it.is_forced, [];
+    disks_fail_around_a_forced_change {
+        doomed: 0b1100, rovers: 0b1, faults: &[(LostDisk, 1), (Restart, 1)], excused: &[Stall, CommitShowsRovers]
+    } reaches |_, it| it.is_forced, [];
 
     the_vote_is_forced_on_a_survivor { doomed: 0b1110 } reaches |fleet, it| it.undoes & fleet.committed != 0,
         [ForcesOverTheLiving => TwoResults, ListsOnlyKnownRuns => RunUndone];

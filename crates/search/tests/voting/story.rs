@@ -59,8 +59,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Breach {
     TwoResults,
-    /// A commit does not build on an earlier one, and no forced change lists that. Once a relay has lost its
-    /// snapshot, it may pass over idle runs.
+    /// A commit does not build on an earlier one, and no forced change lists that. Where the bounds let a relay
+    /// lose its snapshot, it may pass over idle runs. So those cases need a rover.
     RunUndone,
     /// The same for a commit of the forced voters.
     ForcedRunUndone,
