@@ -16,7 +16,7 @@
 | Leave any out once a member of that run comes back without it | An independent test of the fence crashed a lone rover at night, and the morning's run counted 40 of 80 |
 | **Leave out only that run's own members** | Kept |
 
-A result that differs from the one which some rover saw would be worse than none. Receipts age by the newest run, so a replay can carry a repeated order that the run itself passed over. Such a result is not told. [A run on the fence](../../docs/internals/phases.md#a-result-that-no-rover-has-read) lists what is left.
+A result that differs from the one which some rover saw would be worse than none. Receipts age by the newest run, so a replay can carry a repeated order that the run itself passed over. Such a result is not told. The first rule still told one whose repeat the replay passed over, taking it that the run had too. An independent test of the fence showed a run that had carried that repeat, and rovers learned it with no orders. Now any order that has ever had a receipt in the replay withholds the result. [A run on the fence](../../docs/internals/phases.md#a-result-that-no-rover-has-read) lists what is left.
 
 **Cost.** No air. If all of a large fleet's rovers miss a run's end, the next run leaves many of them out.
 

@@ -11,7 +11,9 @@ use super::orders::{Letter, Note};
 use super::rows::rovers;
 use super::unread::Absences;
 use super::{Page, Proposal, Snapshot};
-use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, places, rearranged, shown};
+use crate::algorithms::{
+    CENSUS, RELAYS_DOWN, RunContext, TALLY_FIELD, contain, places, rearranged, shown,
+};
 use crate::{Decision, Field, Fleet, Member, Run, ScheduleKind, StationId};
 
 /// Names a proposal's [`Arrears`]. They lie among its states, so they are saved with them.
@@ -146,6 +148,8 @@ impl Snapshot {
         unread: &[Absences],
     ) -> Vec<(Page, Decision)> {
         let (mut decisions, mut dispatched) = (Vec::new(), Vec::new());
+        let has_only_census = fleet.needs().states.iter().all(|it| it == CENSUS);
+        let mut are_states_exact = true;
         let (mut season, places) = (arrears.season, places(fields, fleet.fields()));
         let mut begin = |snapshot: &mut Snapshot, next, receipts: Option<&Receipts>| {
             if core::mem::replace(&mut season, next) != next {
@@ -171,13 +175,12 @@ impl Snapshot {
                 (row.name.run, row.values) = (Some(owed.run), rearranged(input, &places));
                 self.rows.set(id, row);
             }
-            // Dispatches have aged since that run, so it may have passed over a repeat that would now be carried.
-            let is_sure = |(from, it): &(_, Letter)| {
-                !dispatched.contains(&(*from, it.content()))
-                    || it.to.is_some() && !self.admits(*from, it)
-            };
-            let is_exact = owed.letters.iter().all(is_sure);
+            // Its dispatches are replayed on later rows, so only a letter that has never had one is sure to fare alike.
+            let is_new = |(from, it): &(_, Letter)| !dispatched.contains(&(*from, it.content()));
             let absences = unread.iter().find(|it| it.page.run == owed.run);
+            // An algorithm's own state may rest on orders or on absent rovers, and each later result on that state.
+            let is_exact = are_states_exact && owed.letters.iter().all(is_new);
+            are_states_exact = is_exact && absences.is_some() || has_only_census;
             let carried = (&owed.letters[..], &owed.notes[..]);
             let decision = self.step(fleet, owed.run, receipts.follows, carried, absences);
             if let Some((it, mut decision)) = absences.zip(decision).filter(|_| is_exact) {

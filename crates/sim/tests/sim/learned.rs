@@ -358,3 +358,31 @@ fn rovers_learn_the_result_of_a_run_that_only_relays_saw_to_its_end() {
         }
     }
 }
+
+/// An order to a rover that is away is repeated in its last run. Only its sender sees that run to its end, and then goes off.
+#[test]
+fn no_rover_learns_other_orders_than_a_run_has_carried() {
+    use crate::fence::{canyon, decision, play_until};
+
+    let mut repeats = 0;
+    for runs_before in 1..4 {
+        let mut sim = crate::fenced_orders::start(&mut canyon(4, 600.0, 4));
+        sim.crash(1);
+        sim.play_run(&mut ());
+        let mut order = crate::fleets::order("a", Some(1), 20);
+        order.last_run = Some(sim.next_block().0 + runs_before);
+        sim.order(0, order).unwrap();
+        (0..runs_before).for_each(|_| _ = sim.play_run(&mut ()));
+        play_until(&mut sim, quiet_mesh_core::PhaseKind::Gather);
+        (2..4).for_each(|id| sim.crash(id));
+        let run = sim.play_run(&mut ());
+        let told = decision(&sim, 0, run).unwrap();
+        repeats += told.result["orders"].as_array().unwrap().len();
+        sim.crash(0);
+        (1..4).for_each(|id| sim.restart(id).unwrap());
+        sim.play_run(&mut ());
+        let learned = sim[2].node.learned(run, &sim[2].store).unwrap();
+        assert!(learned.is_none_or(|it| it == told), "after {runs_before}");
+    }
+    assert!(repeats > 0, "no such run repeated the order");
+}
