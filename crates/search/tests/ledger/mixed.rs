@@ -19,8 +19,17 @@ struct Amount {
     /// The run from which it was told to be counted.
     counted: Option<Run>,
     addition: Option<Errand>,
-    /// With the run that was next as it was first sent.
-    correction: Option<(Run, Errand)>,
+    correction: Option<Errand>,
+    /// The season in which it was first sent.
+    season: u32,
+}
+
+/// Why a play stops early.
+#[derive(Debug)]
+enum End {
+    Wrong(String),
+    /// A correction has rightly gone into a new season with additions that cover it. Their bits are then mingled.
+    Carried,
 }
 
 struct Errand {
@@ -130,8 +139,7 @@ impl Play {
 
     fn advance_errands(&mut self) {
         for it in &mut self.amounts {
-            let errands =
-                (it.addition.iter_mut()).chain(it.correction.as_mut().map(|it| &mut it.1));
+            let errands = (it.addition.iter_mut()).chain(&mut it.correction);
             (self.messages).extend(errands.filter_map(|it| it.advance(&mut self.fleet)));
             it.counted = it
                 .counted
@@ -149,11 +157,12 @@ impl Play {
             counted: None,
             addition: (!is_mistake).then(|| Errand::new(value.into())),
             correction: None,
+            season: self.season(),
         });
     }
 
     fn correct(&mut self) {
-        let (season, now) = (self.season(), self.fleet.next_run());
+        let season = self.season();
         let is_in_tally = |it: &Amount| {
             it.counted
                 .is_some_and(|run| self.seasons[run as usize] == season)
@@ -161,22 +170,53 @@ impl Play {
         if let Some(nth) =
             (self.amounts.iter()).position(|it| is_in_tally(it) && it.correction.is_none())
         {
-            self.amounts[nth].correction = Some((now, Errand::new(-i64::from(value_of(nth)))));
+            self.amounts[nth].correction = Some(Errand::new(-i64::from(value_of(nth))));
             self.advance_errands();
         }
     }
 
-    /// A correction goes on into a new season with any addition that covers it, which the model cannot tell apart.
-    fn may_carry_a_correction(&self) -> bool {
-        let is_open = |it: &Errand| !it.is_refused && it.counted().is_none();
-        (self.amounts.iter().flat_map(|it| &it.correction)).any(|it| is_open(&it.1))
-            && (self.amounts.iter().flat_map(|it| &it.addition)).any(is_open)
+    /// Plays a run, and holds its sum against all that the senders have been told.
+    fn play_run(&mut self) -> Result<(), End> {
+        let sum = self.fleet.play(1) as u32;
+        self.seasons.push(self.season());
+        self.judge(sum)
+            .map_err(|wrong| match self.has_carried_corrections(sum) {
+                true => End::Carried,
+                false => End::Wrong(wrong),
+            })
     }
 
-    /// Plays a run, and holds its sum against all that the senders have been told.
-    fn play_run(&mut self) -> Result<u32, String> {
-        let (sum, season) = (self.fleet.play(1) as u32, self.season());
-        self.seasons.push(season);
+    /// Whether `sum` is right but for corrections of an earlier season, which additions of that season cover.
+    fn has_carried_corrections(&self, sum: u32) -> bool {
+        let (mut corrections, mut additions) = (0, 0);
+        for (nth, it) in self
+            .amounts
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.season < self.season())
+        {
+            let was_counted_before = |errand: &Errand| {
+                (errand.counted()).is_some_and(|run| self.seasons[run as usize] < self.season())
+            };
+            let may_go_on = |it: &&Errand| !it.is_refused && !was_counted_before(it);
+            corrections |= it
+                .correction
+                .as_ref()
+                .filter(may_go_on)
+                .map_or(0, |_| value_of(nth));
+            additions |= it
+                .addition
+                .as_ref()
+                .filter(may_go_on)
+                .map_or(0, |_| value_of(nth));
+        }
+        let next_subset = |&set: &u32| set.checked_sub(1).map(|it| it & corrections);
+        std::iter::successors(Some(corrections), next_subset)
+            .any(|taken| (sum + taken) & additions >= taken && self.judge(sum + taken).is_ok())
+    }
+
+    fn judge(&self, sum: u32) -> Result<(), String> {
+        let season = self.season();
         let samples = sum % (1 << SAMPLE_BITS);
         if !(self.writer.told..=self.writer.samples).contains(&samples) {
             return Err(format!("{sum:#x} has {samples} samples"));
@@ -192,7 +232,7 @@ impl Play {
                     correction: None, ..
                 }) => 1..=1,
                 Some(Amount {
-                    correction: Some((_, it)),
+                    correction: Some(it),
                     ..
                 }) => 0..=u32::from(it.counted().is_none()),
             };
@@ -202,7 +242,7 @@ impl Play {
                 ));
             }
         }
-        Ok(sum)
+        Ok(())
     }
 
     fn repeat(&mut self, rng: &mut SmallRng) {
@@ -217,7 +257,7 @@ impl Play {
 }
 
 /// Returns how many corrections were counted.
-fn play(seed: u64, is_careless: bool) -> Result<usize, String> {
+fn play(seed: u64, is_careless: bool) -> Result<usize, End> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut it = Play {
         fleet: Fleet::unplayed(),
@@ -252,13 +292,13 @@ fn play(seed: u64, is_careless: bool) -> Result<usize, String> {
                 }
             },
             22 => it.fleet.cut_off(rng.random_ratio(1, 3)),
-            23 if rng.random_ratio(1, 3) && !it.may_carry_a_correction() => {
+            23 if rng.random_ratio(1, 3) => {
                 it.fleet.new_season();
                 // A key with no date is promised only in its season.
                 it.messages.retain(|it| it.key.is_none());
                 it.writer = Writer::default();
             }
-            _ => _ = it.play_run()?,
+            _ => it.play_run()?,
         }
     }
     it.fleet.cut_off(false);
@@ -268,20 +308,24 @@ fn play(seed: u64, is_careless: bool) -> Result<usize, String> {
         it.play_run()?;
     }
     if it.writer.told < it.writer.samples {
-        return Err("the writer's last total is not counted".into());
+        return Err(End::Wrong("the writer's last total is not counted".into()));
     }
     let corrections = it.amounts.iter().filter_map(|it| it.correction.as_ref());
-    Ok(corrections.filter(|it| it.1.counted().is_some()).count())
+    Ok(corrections.filter(|it| it.counted().is_some()).count())
 }
 
 #[test]
 fn every_sum_is_what_its_senders_meant_in_any_order_and_through_any_loss() {
-    let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
-    let played = |seed| play(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let seeds = std::env::var("SEEDS").map_or(120, |it| it.parse().unwrap());
+    let played = |seed| match play(seed, false) {
+        Ok(corrections) => corrections,
+        Err(End::Carried) => 0,
+        Err(End::Wrong(why)) => panic!("seed {seed}: {why}"),
+    };
     assert!((0..seeds).map(played).sum::<usize>() > 50);
 }
 
 #[test]
 fn the_model_catches_a_writer_that_does_not_count_on_from_the_tally() {
-    assert!((0..20).any(|seed| play(seed, true).is_err()));
+    assert!((0..20).any(|seed| matches!(play(seed, true), Err(End::Wrong(_)))));
 }
