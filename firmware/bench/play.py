@@ -83,7 +83,7 @@ class Board:
                 self.answers.append(answer)
         return answer
 
-    def ask(self, line: str) -> Any:
+    def ask(self, line: str, is_refused: bool = False) -> Any:
         """Asks again after each loss of power, as a client would."""
         asked_at = None
         for _ in range(100):
@@ -93,7 +93,7 @@ class Board:
                 asked_at = self.cuts
                 self.tell(f"type {line}")
             if answer := self.tell("wait 200000"):
-                require("error" not in answer, f"`{line}` got {answer}")
+                require(("error" in answer) == is_refused, f"`{line}` got {answer}")
                 return answer
         raise Breach(f"`{line}` got no answer")
 
@@ -303,8 +303,12 @@ def sleep(survey: Survey) -> None:
 def total(survey: Survey) -> None:
     """A running total is sent twice, and then a late repeat of a lower one."""
     tally = sum(it for at, it, _ in survey.acks if at == survey.own)
+    # It has had additions, so a total needs their revision.
+    refusal = survey.board.ask(f"total {tally + 40} 0", is_refused=True)
+    require(refusal["tally"] == tally, "the refusal has the wrong tally")
     for sent in tally + 40, tally + 40, tally + 10:
-        require(survey.board.ask(f"total {sent} 0")["tally"] == tally + 40, "the tally is wrong")
+        answer = survey.board.ask(f"total {sent} 0 {refusal['revision']}")
+        require(answer["tally"] == tally + 40, "the tally is wrong")
     survey.acks.append((survey.own, 40, survey.runs))
 
 
