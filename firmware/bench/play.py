@@ -33,6 +33,10 @@ MOST_RUNS = 30
 START_US = 4_000_000
 KEPT_RESULTS = 33
 
+# The results that it keeps fit in this, with a little for the rest of each record.
+RESULTS_BYTES = 24 << 10
+RECORD_BYTES = 200
+
 # So many short ones fill a run.
 ORDERS_A_RUN = 28
 
@@ -162,8 +166,10 @@ class Survey:
         require(is_counted, f"the firmware was not counted in {MOST_RUNS} runs")
 
     def recall(self) -> None:
-        for run, result in self.committed.items():
-            if run >= self.runs - KEPT_RESULTS:
+        room = RESULTS_BYTES
+        for run, result in reversed(self.committed.items()):
+            room -= RECORD_BYTES + len(json.dumps(result["result"], separators=(",", ":")))
+            if run >= self.runs - KEPT_RESULTS and room >= 0:
                 told = self.board.ask(f"result {run}")["committed"]
                 require(told == result, f"run {run} was forgotten")
 

@@ -10,6 +10,6 @@
 
 The firmware had 3 kB of room left for code, so the part of the outbox that sends orders is no longer compiled into it. That frees about 10 kB.
 
-**Cost.** Fewer than 33 results are kept if they are over 700 bytes long without their ids.
+**Cost.** Fewer than 33 results are kept if they are over 700 bytes long without their ids: about 10 that are full of orders. With room for 33 of those, the fullest log fills the store.
 
 **Test.** `the_longest_records_never_fill_the_store`, with 2,000 rovers, the longest keys and a start for each run.

@@ -68,6 +68,7 @@ pub(crate) struct Input {
 pub(crate) struct SentOrder {
     pub to: Option<StationId>,
     pub last_run: Option<Run>,
+    pub is_urgent: bool,
     /// Each answer that differs from the one before.
     pub told: Vec<(ClockReading, ToldOrder)>,
     /// The first run in which its addressee had it outside a result.

@@ -78,6 +78,7 @@ fn untruth(
         // A run can spread an urgent order that its result has no room for.
         ToldOrder::Delivered { run, .. }
             if lacks(run)
+                && sent.is_urgent
                 && sent.to.is_some()
                 && sent.received.is_some_and(|it| it <= run)
                 && run as i64 <= at.run =>

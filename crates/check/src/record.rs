@@ -278,6 +278,8 @@ pub enum RecordedEvent {
         to: Option<StationId>,
         /// No later run may carry it.
         last_run: Option<Run>,
+        #[serde(default)]
+        urgent: bool,
     },
     /// A client was told how its order stands. The clock is read after the answer.
     OrderFate {

@@ -18,11 +18,12 @@ const url = said.match(/console: (\S+)/)[1];
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 const problems = [];
+let expected = /net::ERR|status of 400/;
 async function open(options) {
   const page = await browser.newPage(options);
   page.setDefaultTimeout(600_000);
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 4(00|22)/.test(line.text()) && problems.push(line.text()));
+  page.on("console", (line) => line.type() === "error" && !expected.test(line.text()) && problems.push(line.text()));
   page.on("request", (it) => it.url().startsWith(url) || problems.push(`it fetched ${it.url()}`));
   await page.goto(url);
   return page;
@@ -107,6 +108,8 @@ await phone.getByLabel("The order").fill("x".repeat(2000));
 await phone.getByRole("button", { name: "Send" }).tap();
 await sees(phone, "#orders li", /x{2000}[^]*Refused/);
 await phone.getByLabel("The order").fill("y".repeat(600));
+const usual = expected;
+expected = /status of 4(00|22)/;
 let asked = 0;
 await phone.route("**/orders", async (it) => {
   // The form waits only so long for the station, so on a busy machine its second request waits here.
@@ -119,6 +122,7 @@ await phone.getByRole("button", { name: "Send" }).tap();
 await sees(phone, "#answer", /Not sent: the text has 600 bytes/);
 assert.equal(await phone.getByLabel("The order").inputValue(), "y".repeat(600));
 await phone.unroute("**/orders");
+expected = usual;
 
 // Another site cannot have the operator's browser order: by a form, by a plain POST, or by JSON.
 const forged = JSON.stringify({ text: "forged", key: "forged" });

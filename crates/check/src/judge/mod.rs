@@ -130,12 +130,14 @@ impl Judge {
                 text,
                 to,
                 last_run,
+                urgent,
             } => {
                 self.facts.station(station);
                 let (told, received) = (Vec::new(), None);
                 let sent = SentOrder {
                     to,
                     last_run,
+                    is_urgent: urgent,
                     told,
                     received,
                 };

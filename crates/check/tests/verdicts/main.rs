@@ -262,6 +262,23 @@ fn a_sender_is_told_the_truth_about_its_order() {
             text,
         })
     };
+    // Rover 2 has it in a run whose result lacks it.
+    let spread = |urgent| {
+        let order = RecordedEvent::Order {
+            station: 0,
+            text: "go".into(),
+            to: Some(2),
+            last_run: None,
+            urgent,
+        };
+        let received = RecordedEvent::Received {
+            station: 2,
+            run: 0,
+            from: 0,
+            text: "go".into(),
+        };
+        Story::new().event(order).run(&[], 0).event(received)
+    };
     let bad_disk = || sent(None).fault(Disk, 0);
     for (story, is_true) in [
         (missed(Some(1)).delivered(0, 0), true),
@@ -270,6 +287,8 @@ fn a_sender_is_told_the_truth_about_its_order() {
         (received(2, "go").delivered(0, 0), true),
         (received(1, "go").delivered(0, 0), false),
         (received(2, "stop"), false),
+        (spread(true).run(&[], 0).delivered(0, 0), true),
+        (spread(false).run(&[], 0).delivered(0, 0), false),
         // It is back for the next run, in which an order to all is confirmed.
         (back(None).run(&[], 0).delivered(0, 1), true),
         (back(None).run(&[], 0).delivered(0, 0), false),

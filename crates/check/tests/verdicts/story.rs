@@ -187,6 +187,7 @@ impl Story {
             text,
             to,
             last_run,
+            urgent: false,
         })
     }
 

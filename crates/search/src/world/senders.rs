@@ -22,6 +22,7 @@ impl Sender {
             text,
             to,
             last_run,
+            urgent: order.is_urgent,
         });
         Sender {
             station,

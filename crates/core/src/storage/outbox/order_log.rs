@@ -97,10 +97,24 @@ fn a_log_that_only_marked_its_withdrawals_gives_them_up_and_keeps_its_other_orde
         moments: ids.into_iter().zip(places).collect(),
         ..Lineage::default()
     };
+    let mut unread = lineage.clone();
     let marked = take_marks(&mut lineage, &mut None);
     assert_eq!(
         Vec::from_iter(marked.iter().map(|it| (it.id, it.fate))),
         [(ids[0], OrderFate::Unknown), (ids[2], OrderFate::Unknown)]
     );
     assert_eq!(lineage.moments, [(ids[1], moment(1))]);
+
+    // An outbox that knows how an order ended keeps that.
+    let (mut old, mut store) = (super::Outbox::default(), crate::MemoryStore::default());
+    old.remember(Summary {
+        fate: OrderFate::Withdrawn,
+        ..marked[0].clone()
+    });
+    store.put(&old.records().into()).unwrap();
+    let outbox = super::Outbox::load(&store, &mut unread).unwrap();
+    assert_eq!(
+        [ids[0], ids[2]].map(|it| outbox.find(it).unwrap().fate),
+        [OrderFate::Withdrawn, OrderFate::Unknown]
+    );
 }
