@@ -30,6 +30,22 @@ a commit in this repository.
 | Replaced | The design has left the product |
 | Record | The entry reports a measurement or a check, and decides little |
 
+## Since 0.15.0
+
+| Entry | Decides | State |
+|---|---|---|
+| [A voter's mark](a-voter-s-mark.md) | A voter syncs a record of its last vote, and one rule says when it counts | Stands |
+| [What names a machine](what-names-a-machine.md) | The best serial decides, and a voter with none is refused at its first start | Stands |
+| [Totals beside additions](totals-beside-additions.md) | A total names the revision of the tally that it allows for | Stands |
+| [A key with no date](keys-with-no-date.md) | For a day after a lost log, the station refuses a key that it may have forgotten | Stands |
+| [Fates that stay unknown](fates-that-stay-unknown.md) | What was tried for each, and why it was left | Record |
+| [A row with a wider salt and a check](a-row-with-a-wider-salt-and-a-check.md) | 31 bits of salt and 16 of check, and the air that they take | Stands |
+| [A theft is a standing goal](a-theft-is-a-standing-goal.md) | It is listed first and carried by every change, and commands decide only on a settled fleet | Stands |
+| [Keys that rivals cannot share](keys-that-rivals-cannot-share.md) | Salts keep a void folder from opening later announcements | Stands |
+| [Counting rests](counting-rests.md) | The operator signs bounds on a change of pace, and a witness narrows them | Stands |
+| [Which records a broker has had](which-records-a-broker-has-had.md) | How gateways publish every record, and when one comes twice | Stands |
+| [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |
+
 ## Since 0.14.0
 
 Older entries use older words, which the first of these lists.
