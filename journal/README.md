@@ -367,6 +367,102 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A backup could not close a season](bugs/a-backup-could-not-close-a-season.md)
+- [A backup outranked a new log](bugs/a-backup-outranked-a-new-log.md)
+- [A backup undid the fence's settings](bugs/a-backup-undid-the-fence-s-settings.md)
+- [A beacon started an uncommitted change](bugs/a-beacon-started-an-uncommitted-change.md)
+- [A bridge brought an old season's correction, and an old fleet's input](bugs/a-bridge-brought-old-messages.md)
+- [A catch-up blamed a sound clock](bugs/a-catch-up-blamed-a-sound-clock.md)
+- [A change during the visits split the fleet](bugs/a-change-during-the-visits-split-the-fleet.md)
+- [A change that waited for a recovery showed rovers](bugs/a-change-that-waited-for-a-recovery-showed-rovers.md)
+- [A change that was given up was made twice](bugs/a-change-that-was-given-up-was-made-twice.md)
+- [A changeover dropped a report](bugs/a-changeover-dropped-a-report.md)
+- [A client met a socket that was not ready](bugs/a-client-met-a-socket-that-was-not-ready.md)
+- [A closed season did not say what it had counted](bugs/a-closed-season-gave-no-count.md)
+- [A command handed in a stale forced vote](bugs/a-command-handed-in-a-stale-forced-vote.md)
+- [A command revived a lapsed season](bugs/a-command-revived-a-lapsed-season.md)
+- [A committed run had no result](bugs/a-committed-run-had-no-result.md)
+- [A crowd and urgent orders delayed a theft](bugs/a-crowd-and-urgent-orders-delayed-a-theft.md)
+- [A depot's listener had too few turns](bugs/a-depot-s-listener-had-too-few-turns.md)
+- [A fence that was taken away at night stopped the fleet](bugs/a-fence-that-was-taken-away-at-night-stopped-the-fleet.md)
+- [A fetched snapshot took the rows' time](bugs/a-fetched-snapshot-took-the-rows-time.md)
+- [A fleet's first fence stopped it](bugs/a-fleet-s-first-fence-stopped-it.md)
+- [A gateway kept `shut-out` for good](bugs/a-gateway-kept-shut-out-for-good.md)
+- [A gateway offered stale dates as fresh](bugs/a-gateway-offered-stale-dates.md)
+- [A jammed run shut the next](bugs/a-jammed-run-shut-the-next.md)
+- [A late round stranded its stations](bugs/a-late-round-stranded-its-stations.md)
+- [The channel never read the end of a long hello](bugs/a-long-hello-was-never-read.md)
+- [A lost operator key undid runs](bugs/a-lost-key-undid-runs.md)
+- [A lost theft dropped out of the status](bugs/a-lost-theft-dropped-out-of-the-status.md)
+- [The gateway refused a data partition on a squashfs root](bugs/a-mount-point-s-parent-took-no-sync.md)
+- [A named change stopped a bare quorum](bugs/a-named-change-stopped-a-bare-quorum.md)
+- [A parked rover's input was heard](bugs/a-parked-rover-s-input-was-heard.md)
+- [A period of one second was accepted](bugs/a-period-of-one-second-was-accepted.md)
+- [`plan --out` wrote a fence that left out two fifths of its rovers](bugs/a-plan-left-out-two-fifths-of-its-rovers.md)
+- [A reader stopped the history, and the reverse](bugs/a-reader-stopped-the-history.md)
+- [A reader worked out a missing rover's samples](bugs/a-reader-worked-out-a-missing-rover-s-samples.md)
+- [A refused correction counted later](bugs/a-refused-correction-counted-later.md)
+- [A relay could garble a tally](bugs/a-relay-could-garble-a-tally.md)
+- [A repeat gave up within one rest](bugs/a-repeat-gave-up-within-one-rest.md)
+- [A repeated add added twice](bugs/a-repeated-add-added-twice.md)
+- [A repeated apply undid a survey](bugs/a-repeated-apply-undid-a-survey.md)
+- [A resent correction took from a later total](bugs/a-resent-correction-took-from-a-later-total.md)
+- [A restart of the relays lost a theft](bugs/a-restart-of-the-relays-lost-a-theft.md)
+- [A root with a dead card held up a theft](bugs/a-root-with-a-dead-card-held-up-a-theft.md)
+- [A server's memory passed for a disk](bugs/a-server-s-memory-passed-for-a-disk.md)
+- [A battery's share read as flat](bugs/a-share-read-as-a-flat-battery.md)
+- [A short generation took half the spare sums](bugs/a-short-generation-took-half-the-spare-sums.md)
+- [A survey in a wrong datum stopped the fleet](bugs/a-survey-in-a-wrong-datum-stopped-the-fleet.md)
+- [A theft failed behind a dropped replacement](bugs/a-theft-failed-behind-a-dropped-replacement.md)
+- [A theft from a backup hit a relay](bugs/a-theft-from-a-backup-hit-a-relay.md)
+- [A theft lost to a repeated change](bugs/a-theft-lost-to-a-repeated-change.md)
+- [A theft needed the key on a station](bugs/a-theft-needed-the-key-on-a-station.md)
+- [A theft via a woken rover did nothing](bugs/a-theft-via-a-woken-rover-did-nothing.md)
+- [A theft was done before its hardware joined](bugs/a-theft-was-done-before-its-hardware-joined.md)
+- [A theft was refused after an upgrade](bugs/a-theft-was-refused-after-an-upgrade.md)
+- [A theft with a wrong epoch exited 0](bugs/a-theft-with-a-wrong-epoch-exited-0.md)
+- [A total hid additions, and undid corrections](bugs/a-total-hid-additions-and-undid-corrections.md)
+- [A void folder joined the fleet](bugs/a-void-folder-joined-the-fleet.md)
+- [A wait for a long period always failed](bugs/a-wait-for-a-long-period-always-failed.md)
+- [The time of the next run ignored a step of the clock](bugs/a-wake-time-kept-the-old-clock.md)
+- [A changing Wi-Fi address locked a relay out](bugs/a-wi-fi-address-locked-a-relay-out.md)
+- [Acknowledged orders had one copy, and a doubt dropped them](bugs/acknowledged-orders-had-one-copy.md)
+- [An image started on a second board that had the same address](bugs/an-image-shared-its-address.md)
+- [An old report of a theft retired the replacement](bugs/an-old-report-of-a-theft-retired-the-replacement.md)
+- [An opposite change was dropped](bugs/an-opposite-change-was-dropped.md)
+- [A change that no run had committed refused inputs for good](bugs/an-uncommitted-change-refused-inputs.md)
+- [A key with no date counted twice, or never again](bugs/an-undated-key-counted-twice.md)
+- [An undone run raised no alarm](bugs/an-undone-run-raised-no-alarm.md)
+- [An upgrade hid a lost theft](bugs/an-upgrade-hid-a-lost-theft.md)
+- [Announcements dropped moves that a rover had missed](bugs/announcements-dropped-moves-that-a-rover-had-missed.md)
+- [`backup` said done on a damaged file](bugs/backup-said-done-on-a-damaged-file.md)
+- [Base camp's days, ages and places were guesses](bugs/base-camp-s-days-ages-and-places-were-guesses.md)
+- [Full queues forgot orders, or blocked others](bugs/full-queues-forgot-or-blocked-orders.md)
+- [Voters that guessed their last vote undid committed runs](bugs/guessed-votes-undid-runs.md)
+- [Numbers were counted as runs](bugs/numbers-were-counted-as-runs.md)
+- [One missed sum stalled the reports](bugs/one-missed-sum-stalled-the-reports.md)
+- [Played runs passed for rests](bugs/played-runs-passed-for-rests.md)
+- [Records were lost with one disk](bugs/records-were-lost-with-one-disk.md)
+- [Recoveries waited for every rover](bugs/recoveries-waited-for-every-rover.md)
+- [Relays that could not save went unseen, and held up changes](bugs/relays-that-could-not-save.md)
+- [Relays with no serial waited for every station after a power cut](bugs/relays-with-no-serial-waited-for-all.md)
+- [Retiring relays cut the fence in two](bugs/retiring-relays-cut-the-fence-in-two.md)
+- [Rivals shared a name](bugs/rivals-shared-a-name.md)
+- [Spares had no vote during a move](bugs/spares-had-no-vote-during-a-move.md)
+- [The console's page misled](bugs/the-console-s-page-misled.md)
+- [The firmware filled its flash and its heap](bugs/the-firmware-filled-its-flash-and-its-heap.md)
+- [The heir of a dead end jammed the delivery](bugs/the-heir-of-a-dead-end-jammed-the-delivery.md)
+- [The history was not the only source](bugs/the-history-was-not-the-only-source.md)
+- [`plan` recommended a radio that `station --modem` refuses](bugs/the-recommended-radio-was-refused.md)
+- [The status trusted an epoch that had not committed](bugs/the-status-trusted-an-epoch-that-had-not-committed.md)
+- [The event stream lost its place when a rest ended](bugs/the-stream-lost-its-place-in-a-rest.md)
+- [Two corrections shared one cover, and a third was refused wrongly](bugs/two-corrections-shared-one-cover.md)
+- [Two overlapping thefts were both lost](bugs/two-overlapping-thefts-were-both-lost.md)
+- [Two starts drew one salt](bugs/two-starts-drew-one-salt.md)
+- [An undated copy revived a withdrawn order](bugs/undated-copy-revived-a-withdrawn-order.md)
+- [An urgent order passed for an earlier one](bugs/urgent-order-passed-for-an-earlier-one.md)
+- [An urgent order that had arrived was told `withdrawn`](bugs/urgent-order-that-arrived-was-told-withdrawn.md)
+- [Urgent orders needed the locks](bugs/urgent-orders-needed-the-locks.md)
 - [A theft lost a race with a run](bugs/a-theft-lost-a-race-with-a-run.md)
 - [A copy that slept reported no clone](bugs/a-copy-that-slept-reported-no-clone.md)
 - [A detour deafened the root](bugs/a-detour-deafened-the-root.md)
