@@ -36,17 +36,19 @@ What should a rover do with a row that fails? Opening it as 0 gives a wrong `sea
 
 Full rows did not fit every period that 0.15.0 had filled. The first cut is now `short` rows, which have exactly the old lengths, so every old fleet fits. With no room for salts either, 200 rovers that all restart are counted in three runs, where 16 bits took two.
 
-The first draft let invitations grow with the rows. On LoRa that is beyond what the fence was laid for, and the station would have refused its own roster. Invitations are now measured by short rows, and a contest gives up rounds until it lasts no longer.
+The first draft let invitations grow with the rows. On LoRa that is beyond what the fence was laid for, and the station would have refused its own roster. Invitations are now measured by short rows, and a contest gives up rounds until it lasts no longer. That left no slack for the retries' frames, so the census on LoRa lost its retries and took 78 s. It now gives up rounds for them too, and takes 63 s.
 
 ## The cost
 
-| Census of 800 rovers | Before | After |
+| Census of 800 rovers | Before | With these rows |
 |---|---|---|
 | A row's values, and the longest row | 5 and 15 bytes | 8 and 23 |
 | Air on 30 km of winding floor | 0.94 s | 1.16 s |
 | Retries | 0.25 s | 0.33 s |
 | Air on the fence of 11 colours | 0.72 s | 0.94 s |
 | That on LoRa | under 65 s | 72 s |
+
+The round's other fixes brought the census to [1.19 s and 0.41 s](../docs/air-time.md).
 
 `AIMED_AIR_SECONDS` took contests away from any fleet that would have passed 0.949 s, and fences of 11 colours never got theirs. Both rules are gone, and are part of these figures. A cell now has time for a whole camp unless the run would take over half its period.
 

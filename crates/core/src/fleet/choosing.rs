@@ -165,7 +165,17 @@ impl Class {
             run_ns(&timetable, save_ms)
         };
         // Retries shorten the air. The others may together lengthen it by one save's time.
-        let most_ns = add(&|it| it.crosses_twice = wanted.crosses_twice, u64::MAX) + save_ns;
+        let mut most_ns = add(&|it| it.crosses_twice = wanted.crosses_twice, u64::MAX) + save_ns;
+        // Their frames can lengthen an invitation, which full rows have left little slack. They are worth a few rounds.
+        for fewer in 1..=(ROUNDS / 2) as u8 {
+            let trade = |it: &mut FenceChoices| {
+                let lacks_retries = wanted.crosses_twice && !it.crosses_twice;
+                if lacks_retries && it.row_size == RowSize::Full && it.fewer_rounds < fewer {
+                    (it.crosses_twice, it.fewer_rounds) = (true, fewer);
+                }
+            };
+            most_ns = add(&trade, u64::MAX) + save_ns;
+        }
         add(&|it| it.has_long_rows = true, most_ns);
         add(&|it| it.is_roomy = true, most_ns);
         add(

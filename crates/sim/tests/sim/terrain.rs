@@ -235,6 +235,24 @@ fn retries_shorten_the_air_of_a_slow_radio_too() {
     assert!(with.air_seconds() < Timing::of(&class).air_seconds());
 }
 
+#[test]
+fn a_slow_radio_gives_up_rounds_of_its_contests_to_keep_its_retries() {
+    let recipe = generate::CanyonRecipe {
+        ground_seed: 76_000,
+        length_m: 30_000.0,
+        winding: true,
+        floor_m: 100.0,
+        ..generate::CanyonRecipe::new(800)
+    };
+    let mut scenario = Scenario::new(generate::class(800), 250.0, vec![Default::default(); 800]);
+    scenario.set_ground(Some(recipe.ground()));
+    scenario.class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
+    scenario.lay_fence().unwrap();
+    let chosen = scenario.class.choices().fence.unwrap();
+    assert!(chosen.crosses_twice && chosen.fewer_rounds > 0);
+    assert_eq!(chosen.row_size, quiet_mesh_core::RowSize::Full);
+}
+
 fn floods_before(phase: PhaseKind) {
     each_counts(99, &floods_on(canyon(600, 7_500.0, 1), phase));
 }
