@@ -50,7 +50,7 @@ An independent test of the first version found four more.
 
 | Find | Mend |
 |---|---|
-| Total 150 and its correction of -30 were lost together. The correction was resent alone, and took 100 down to 70 | A correction behind an uncounted total keeps the tally that it took from in its receipt, and is taken again only from the same. A date shows such a loss by the total's name |
+| Total 150 and its correction of -30 were lost together. The correction was resent alone, and took 100 down to 70 | A correction behind an uncounted total keeps the tally that it took from in its receipt, and is refused at any other. A date shows such a loss by the total's name. We first took it at an equal tally, whatever totals had come since, and a second test made that a later total of the same value |
 | A total that runs counted ended refused, since an addition came while its writer was still following it | A repeat of the last total that was taken gets its fate, whatever has followed |
 | The Python MQTT client dated a correction by the first date of the run, from before the total | It takes the run's last |
 | After a restart, a total's correction was refused as overtaken. Its client could not vouch for the key, and so gave it a bare run for a date | A correction's date vouches for no key, so it is always the station's |

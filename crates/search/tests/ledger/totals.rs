@@ -173,25 +173,28 @@ fn a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it() {
 }
 
 #[test]
-fn a_lost_correction_is_taken_again_only_behind_the_lost_total_that_it_corrects() {
+fn a_lost_correction_is_not_taken_again_without_the_lost_total_that_it_corrects() {
     for (is_total_back, is_answered) in [(true, true), (false, true), (false, false)] {
-        let (mut fleet, correction) = (Fleet::with_a_total(), by(-30).key("k"));
-        fleet.send_total(0, 150).unwrap();
-        let unanswered = correction.clone().with_new_key(fleet.0[X].node.resend());
-        let receipt = fleet.offer(correction.clone()).unwrap().receipt;
-        fleet.wipe(Lost);
-        fleet.play(2);
-        is_total_back.then(|| fleet.send_total(0, 150).unwrap());
-        let resent = fleet.offer(if is_answered {
-            again(correction, &receipt)
-        } else {
-            unanswered
-        });
-        let (answer, sum) = match is_total_back {
-            true => (Ok(()), 120),
-            false => (Err(Refusal::Overtaken), 100),
-        };
-        assert_eq!((resent.map(drop), fleet.play(1)), (answer, sum));
+        for mut fleet in [Fleet::with_a_total(), Fleet::new()] {
+            let correction = by(-30).key("k");
+            let send_total = |fleet: &mut Fleet| {
+                let revision = fleet.0[X].node.revisions()[0];
+                fleet.offer_total(&total_of(0, 150, revision)).unwrap();
+            };
+            send_total(&mut fleet);
+            let unanswered = correction.clone().with_new_key(fleet.0[X].node.resend());
+            let receipt = fleet.offer(correction.clone()).unwrap().receipt;
+            fleet.wipe(Lost);
+            fleet.play(2);
+            // An equal total may as well be a later one, which allows for the correction.
+            is_total_back.then(|| send_total(&mut fleet));
+            let resent = fleet.offer(match is_answered {
+                true => again(correction, &receipt),
+                false => unanswered,
+            });
+            let sum = if is_total_back { 150 } else { 100 };
+            assert_eq!((resent, fleet.play(1)), (Err(Refusal::Overtaken), sum));
+        }
     }
 }
 

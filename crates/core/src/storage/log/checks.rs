@@ -2,7 +2,7 @@
 //! be neither too late for its season nor behind a later input that it would undo.
 
 use super::keeper::Keeper;
-use super::receipt::{digest_of_number, digest_of_tally};
+use super::receipt::{digest_of_tally, name_of_total};
 use super::records::{Given, Logged};
 use super::{Log, Stamp};
 use crate::{Change, Input, Refusal, Run, Screened};
@@ -74,26 +74,19 @@ impl Keeper {
             || input.dated_in().is_some_and(|it| it < log.season)
     }
 
-    /// Whether the tally is as a correction first found it, if that was behind a total which a log may have lost.
-    fn has_what_it_corrects(
-        &self,
-        input: &Input,
-        dropped: Option<&Logged>,
-        field: usize,
-    ) -> Option<bool> {
-        let (log, tally) = (&self.log, self.log.totals[field]);
+    /// Whether a correction first came behind a total that no run had counted, and that has since been lost.
+    fn has_lost_its_total(&self, input: &Input, dropped: Option<&Logged>, field: usize) -> bool {
+        let log = &self.log;
         let receipt = input.receipt.as_ref().filter(|it| it.number.is_some());
         let noted = dropped.and_then(|it| it.corrected).map(digest_of_tally);
-        if let Some(corrected) = noted.or(receipt.and_then(|it| it.clues.corrected)) {
-            return Some(corrected == digest_of_tally(tally));
+        if let Some(tally) = noted.or(receipt.and_then(|it| it.clues.corrected)) {
+            return tally != digest_of_tally(log.totals[field]);
         }
-        // A date has only the names of the totals and readings that waited then.
-        let is_held = |&name: &u64| {
-            let mut numbers = log.readings.iter().filter_map(|it| it.as_ref()?.number);
-            numbers.any(|it| digest_of_number(it) == name)
-        };
-        let has_missed = !input.date.iter().flat_map(|it| &it.clues.seen).all(is_held);
-        (has_missed && !log.gaps.is_empty() && log.makeups[field].has_total(tally)).then_some(false)
+        let date = input.date.as_ref().filter(|it| it.number.is_none());
+        let mut numbers = log.readings.iter().filter_map(|it| it.as_ref()?.number);
+        (date.and_then(|it| it.clues.corrected)).is_some_and(|total| {
+            !log.gaps.is_empty() && !numbers.any(|it| name_of_total(it) == total)
+        })
     }
 
     /// Refuses an input that no run should count.
@@ -143,11 +136,7 @@ impl Keeper {
             {
                 Err(Refusal::SeasonClosed)
             }
-            Change::Subtract(_)
-                if !self
-                    .has_what_it_corrects(input, dropped, field)
-                    .unwrap_or(is_last) =>
-            {
+            Change::Subtract(_) if !is_last || self.has_lost_its_total(input, dropped, field) => {
                 Err(Refusal::Overtaken)
             }
             Change::Set(_) | Change::Clear

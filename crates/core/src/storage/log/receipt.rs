@@ -86,6 +86,7 @@ pub(crate) struct Clues {
     /// With a number: a season whose first commit came after the first sending, and before any run had counted the input.
     pub season: Option<u64>,
     /// With a number: the digest of the tally that it [corrected](super::records::Logged::corrected).
+    /// In a date: the [name](name_of_total) of a total that no run had counted.
     pub corrected: Option<u64>,
     /// The season that its station was in, which the run does not show if that had missed an epoch.
     /// Dates and corrections have it.
@@ -336,6 +337,10 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
 
 pub(crate) fn digest_of_tally(tally: u32) -> u64 {
     u64::from(tally) % (CORRECTED.end - CORRECTED.start)
+}
+
+pub(crate) fn name_of_total(number: InputNumber) -> u64 {
+    digest_of_number(number) % (CORRECTED.end - CORRECTED.start)
 }
 
 pub(crate) fn digest_of_number(number: InputNumber) -> u64 {

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::Stamp;
 use super::keeper::Keeper;
 use super::key::hash_key;
-use super::receipt::digest_of_number;
+use super::receipt::{digest_of_number, name_of_total};
 use super::records::Given;
 use crate::snapshot::count;
-use crate::{Change, Input, Receipt, Run};
+use crate::{Change, FieldKind, Input, Receipt, Run};
 
 /// Fields to add to an input whenever it is sent again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,10 @@ impl Keeper {
         let mut date = Receipt::sent(Stamp { epoch, run });
         date.set_since(Stamp { epoch, run }, Some(next_run));
         date.clues.dated_in = Some(season);
+        let tallies = (self.log.fields.iter().zip(self.log.readings))
+            .filter_map(|(field, last)| last.filter(|_| field.kind == FieldKind::Tally));
+        let mut waiting = tallies.filter(|it| Some(it.run) > self.log.row.run);
+        date.clues.corrected = waiting.find_map(|it| it.number).map(name_of_total);
         let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
         for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
             if let Err(at) = date.clues.seen.binary_search(&digest) {
