@@ -68,6 +68,22 @@ A voter with no mark is let off only in the very epoch that was forced, and only
 `search --disks` draws losses from the assumption's own words, which it tests by reading the simulated disks: any stores, marks and backups are lost while one station holds the last commit, beside 5% of images. Shifts leave a bare quorum and one rover on, and one rover goes off for good.
 The older search allowed many wipes only with no image and no loss at a rover, and switched every rover on before it asked for progress.
 
+| Rules | Search | Seeds | Failed |
+|---|---|---|---|
+| 0.15.0's | `--cells`, as it was | 200 | None |
+| 0.15.0's | `--cells --disks` | 200 | 59. A recovery waited for the rover that was off in 58, and a run was undone in 2 |
+| 0.15.0's | `--disks` | 200 | 61. A recovery waited in 59, and a run was undone in 4 |
+| The mark | `--cells --disks`, in part with `--epochs --own-entries` | 2,500 | None |
+| The mark | `--disks`, likewise | 3,000 | 4 |
+
+The new seeds run from 7,000,000. We had planned 20,000, and had time for these. The four failures:
+
+- **Seed 7005403** (`--epochs --own-entries`) undid a run. A rover was wiped and started, and then got a backup of its store, which had the only copy of the last commit. It ignored that snapshot, since its new log knew of none. It now loads any snapshot that its store has, and the seed passes. Test: `a_backup_that_is_put_back_beside_a_new_log_hands_in_its_run`.
+- **Seed 7002653** is the search's fault. It wiped every holder of a run that had been saved and not yet told, which the promises do not allow for. A backup told of that run later. The search should ask the disks for the last commit, and does not yet.
+- **Seed 7003097** (`--epochs --own-entries`), and one more of its 500, left a delivery's fate `unknown`. The first one's rover had lost its store six times. They have not been traced.
+
+The judge of progress now excuses one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. Release 0.15.0 owed that run, so this is a known issue: `known_issue_a_fence_that_has_lost_every_store_…`.
+
 The model in `crates/search/tests/voting` now calls the core's `Mark`, and puts back any earlier save. Each of these gives an undone run there: a relay taken for a witness because all are present, the rovers taken for the whole roster, a vote before its mark, a mark without ancestors, and a voter that counts with none.
 A mark before its proposal gives a stall, and so does a rule with no second clause.
 `crates/search/tests/commands.rs` checks two changes in a row beside a theft, with five controls.

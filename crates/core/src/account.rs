@@ -102,7 +102,8 @@ impl Account {
     ) -> Result<Self, StoreError> {
         let (keeper, mut head, mut lineage) = *log;
         let is_shelved = store.get(Record::Snapshot)?.is_some();
-        let is_saved = head.has_snapshot || is_shelved && lineage.newest_snapshot.is_some();
+        // A backup beside a log that began after a wipe may have the only copy of the last commit.
+        let is_saved = head.has_snapshot || is_shelved;
         let snapshot = snapshot_record::load_snapshot(&fleet, is_saved, store)?;
         // The copy beside the identity may have missed a write, so its snapshot does not prove the last vote.
         head.has_snapshot &= !keeper.was_put_back || head.committed >= lineage.newest_snapshot;

@@ -214,6 +214,22 @@ fn a_fence_that_loses_every_disk_recovers_from_a_rover_that_heard_its_last_run()
 }
 
 #[test]
+fn a_backup_that_is_put_back_beside_a_new_log_hands_in_its_run() {
+    let (mut sim, relays) = fence();
+    shift(&mut sim, 0..1);
+    add(&mut sim, 0, 5);
+    assert_eq!(census(&mut sim), Some([1, 1_005]));
+    let (counted, mut backup) = (sim.time().run(), sim[0].store.clone());
+    each(&mut sim, &relays, wipe);
+    wipe(&mut sim, 0);
+    assert_eq!([census(&mut sim), census(&mut sim)], [None; 2]);
+    backup.take_log(&sim[0].store);
+    restart_with(&mut sim, 0, backup);
+    let has_committed = (0..3).any(|_| census(&mut sim).is_some());
+    assert!(has_committed, "runs still wait for run {counted:?}");
+}
+
+#[test]
 fn a_fence_that_loses_every_disk_at_night_waits_for_the_one_rover_that_has_its_last_run() {
     let (mut sim, relays) = fence();
     shift(&mut sim, 0..1);
