@@ -44,6 +44,7 @@ a commit in this repository.
 | [Keys that rivals cannot share](keys-that-rivals-cannot-share.md) | Salts keep a void folder from opening later announcements | Stands |
 | [Counting rests](counting-rests.md) | The operator signs bounds on a change of pace, and a witness narrows them | Stands |
 | [Which records a broker has had](which-records-a-broker-has-had.md) | How gateways publish every record, and when one comes twice | Stands |
+| [Tests that changed in 0.16.0](tests-that-changed-in-0.16.0.md) | A second reader's verdict on each, and what is still weaker | Record |
 | [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |
 
 ## Since 0.14.0
