@@ -577,3 +577,14 @@ fn a_repeat_waits_for_a_played_run_however_long_the_rest() {
     assert!(repeat.0.wait().unwrap().success());
     assert_eq!(fleet.dir.read("log").matches("Waiting").count(), 1);
 }
+
+#[test]
+fn a_theft_with_no_station_is_not_pinned_to_hardware_that_never_joined() {
+    let fleet = in_the_field();
+    fleet.make("draft", "fleet", 4, "--over-the-air --replace 3");
+    fleet.refuses("fleet stolen fleet 3 --via nowhere", "is listed as stolen");
+    assert_eq!(
+        fleet.change("season fleet")["changes"]["retired"],
+        json!([3])
+    );
+}

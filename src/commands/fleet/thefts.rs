@@ -103,8 +103,10 @@ impl Thefts {
             via.is_none_or(|it| it.status.station != id || !Hardware { id, joined }.is_in(latest)),
             "that station is to be shut out: give --via another"
         );
-        if joined.is_none() && latest.is_active(id) {
-            let joined = Some(latest.joined_in(id));
+        // With no station, any of the folders' epochs may be the one in force.
+        let made = (folders.all().iter().map(|it| &it.roster)).filter(|_| via.is_none());
+        let holders = (made.chain([latest])).filter(|it| joined.is_none() && it.is_active(id));
+        for joined in BTreeSet::from_iter(holders.map(|it| Some(it.joined_in(id)))) {
             self.note(Hardware { id, joined })?;
         }
         self.note(Hardware { id, joined })?;
