@@ -55,9 +55,9 @@ pub struct Told {
     pub delivered: Option<Run>,
 }
 
-/// A copy of a store.
+/// A copy of a store, and of any mark.
 #[derive(Clone, Default)]
-pub struct Backup(Arc<MemoryStore>, u64);
+pub struct Backup(Arc<MemoryStore>, u64, Option<Vec<u8>>);
 
 impl Hash for Backup {
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -235,7 +235,8 @@ impl Hosts {
 
 impl Host {
     pub fn backup(&self) -> Backup {
-        Backup(Arc::new(self.station.store.clone()), self.store_hash())
+        let (store, mark) = (self.station.store.clone(), self.station.mark.clone());
+        Backup(Arc::new(store), self.store_hash(), mark)
     }
 
     fn run(&self) -> Run {
@@ -273,7 +274,11 @@ impl Host {
             }
             Befall::Add(amount) => _ = self.station.submit(amount.into(), &Input::add(amount)),
             Befall::Restart(ref older) => {
-                if let Some(Backup(older, _)) = older {
+                if let Some(Backup(older, _, mark)) = older {
+                    // A backup is an image, with its mark. A wipe leaves the mark.
+                    if mark.is_some() {
+                        self.station.mark.clone_from(mark);
+                    }
                     (self.station.store, self.kept_disk) = (MemoryStore::clone(older), false);
                 }
                 self.reboot();
