@@ -5,10 +5,10 @@ use alloc::vec::Vec;
 use core::cmp::Ordering;
 use core::ops::Range;
 
+use super::closed::ClosedSeason;
 use super::key::Key;
 use super::makeup::Makeup;
 use super::records::{Given, Logged, State};
-use super::total::ClosedSeason;
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;
 use crate::snapshot::claim::Salt;

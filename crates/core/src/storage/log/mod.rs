@@ -16,6 +16,7 @@
 
 pub(crate) mod change;
 mod checks;
+pub(crate) mod closed;
 pub(crate) mod dropped;
 pub(crate) mod fate;
 pub(crate) mod follow;
@@ -42,10 +43,10 @@ use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
+use self::closed::ClosedSeason;
 use self::forgotten::{Forgotten, Inherited};
 use self::makeup::{Makeup, Revisions};
 use self::records::{Given, Session};
-use self::total::ClosedSeason;
 use crate::algorithms::{Values, by_field, places, rearranged};
 use crate::snapshot::claim::Salt;
 use crate::snapshot::entry::clear;

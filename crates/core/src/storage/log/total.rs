@@ -13,22 +13,9 @@ use super::keeper::Keeper;
 use super::key::Key;
 use super::records::{Given, Logged, State};
 use super::{Log, Stamp};
-use crate::algorithms::{Values, by_field};
 use crate::snapshot::count;
 use crate::storage::store::Edit;
 use crate::{Ack, Input, InputNumber, Receipt, Record, Run, Screened, Store, StoreError};
-
-/// What the runs of a season that is over have counted of one rover.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub struct ClosedSeason {
-    /// Its number.
-    pub season: u32,
-    /// The last run that counted the rover.
-    pub run: Option<Run>,
-    /// The rover's values then.
-    #[serde(with = "by_field")]
-    pub values: Values,
-}
 
 /// Whether a committed run has counted a total.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
