@@ -312,7 +312,9 @@ fn a_rover_that_is_cut_off_takes_no_change() {
         fleet.run("steer air cut 0");
         fleet.play_through(2);
         assert!(fleet.result(0, 2).is_null());
-        fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "cut off");
+        for wait in ["--no-wait", "--wait"] {
+            fleet.refuses(&format!("fleet stolen fleet 3 {VIA} {wait}"), "cut off");
+        }
         fleet.run("fleet stolen fleet 3 --via fleet/station-1 --no-wait");
     }
 }
