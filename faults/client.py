@@ -140,7 +140,10 @@ class Client:
         body = {it: offer[it] for it in names if offer.get(it) is not None}
         is_first = offer["is_followed"] and "unanswered" not in offer
         status = await self.station.call("/v1/status")
-        if "lapse" in status and "key" in body and status.get("resend"):
+        if "lapse" in status and "key" in body:
+            # The clock may come before the input does, which would then be taken with no date.
+            if not status.get("resend"):
+                return False
             body["date"] = status["resend"]["date"]
         if is_first:
             if not (clock := status.get("clock")):

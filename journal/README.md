@@ -45,6 +45,7 @@ a commit in this repository.
 | [Counting rests](counting-rests.md) | The operator signs bounds on a change of pace, and a witness narrows them | Stands |
 | [Which records a broker has had](which-records-a-broker-has-had.md) | How gateways publish every record, and when one comes twice | Stands |
 | [Tests that changed in 0.16.0](tests-that-changed-in-0.16.0.md) | A second reader's verdict on each, and what is still weaker | Record |
+| [The independent tests of 0.16.0](leads-of-the-tests-of-0.16.0.md) | What held, and the leads that have no case yet | Record |
 | [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |
 
 ## Since 0.14.0
@@ -368,6 +369,7 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A theft was pinned to hardware that never joined](bugs/a-theft-was-pinned-to-hardware-that-never-joined.md)
 - [A backup could not close a season](bugs/a-backup-could-not-close-a-season.md)
 - [A backup outranked a new log](bugs/a-backup-outranked-a-new-log.md)
 - [A backup undid the fence's settings](bugs/a-backup-undid-the-fence-s-settings.md)

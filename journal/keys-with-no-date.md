@@ -45,3 +45,9 @@ A client may date a key only if its notes have outlived the log. They have if th
 ## Tests
 
 `crates/search/tests/ledger/undated.rs`, `a_key_that_every_file_has_lost_counts_once` and `notes_that_have_outlived_a_log_vouch_for_a_new_key`.
+
+## The fault test met that cost
+
+One play in three of the fenced fault test broke promise 3. A rover had an old disk put back, and its client asked for the status in the tenth of a second before the clock came. With no date to give, it sent its key bare. The rover took it, found the gap at its next commit, and dropped it as `unknown`. Release 0.15.0 would have counted it.
+
+The test's client now waits for a date there, as the cluster's load already did. That mends the client and not the station, so no fault test on real processes sends a bare key after a loss, and the cost above stands.

@@ -1,0 +1,44 @@
+# What the independent tests of 0.16.0 held, and their leads
+
+Three tests played 0.15.0, and six more each tried to break a group of fixes. All were by models that had written none of the code, on real processes, with checkers of their own. They made 73 finds. Each that was fixed has a test and an entry under [bugs](README.md#bugs), and the rest are [known issues](../known-issues/README.md).
+
+The second tests mattered most. Every large fix had opened new holes, and most lay where the fix meets an upgrade or a missing file. The first mark of a voter took "no note" for "never voted", and undid runs in five ways. Learning a run that only relays saw gave a wrong result once, and left half a shift out.
+
+## What held
+
+| Test | Played | With no breach |
+|---|---|---|
+| The core, on 0.15.0 | 60 plays with lossy and one-way links and failing disks, and four runs of 800 rovers | Sums and agreement |
+| Upgrades | 77 from 0.14.0 and 0.15.0, with gateways, kills in the conversion and a lost file | Small fleets only |
+| Voters' marks | About 250 histories of lost, old and unwritable files, changes and lost keys | Agreement and `follows`. Sums were not checked |
+| Thefts | About 130 plays of eight overlapping commands | No theft exited 0 without taking force |
+| Inputs | 14 seeds of senders of one kind each | Corrections, MQTT and replacements had only scripted cases |
+| The fence | Twins for about 210 runs and 47 changes | The taps were equal |
+
+The mends of the last test's four finds have had no test from outside. Nor have the firmware's fixes been played by anyone but their author.
+
+## Leads
+
+None of these has a case. Each needs playing before it is believed.
+
+| Part | Lead |
+|---|---|
+| Changes | A change that was named before a long stall began with run 34, though its last run was 26. A deferred replacement began 29 runs late, and held up a theft while runs counted the thief. A deferred change of the period might so break [the signed bounds](counting-rests.md) |
+| Changes | If a theft commits unheard by a bare quorum that includes the stolen relay, that side might go on committing. Twelve cuts did not show it |
+| Changes | Stealing a parked rover that bridges the fence may split it. After a second `force`, rovers saw no commit for 35 runs, perhaps as none was served |
+| Commands | Two copies that hand over through one station twice got "No such file or directory". A damaged `announcement` blocks a theft, and the error names no file. A theft that was listed by mistake has no documented undo |
+| Hiding | A bare quorum with one lost store may tie a change's start to the rovers. Relays that lag behind a rival may move the root audibly. Two announcers in one cell were not played |
+| Voters | A mark names no fleet or station. A bare `bind` in a script exits 0 and costs the vote. Two seeds of `search --disks` with no fence ended `unknown`, untraced |
+| Inputs | At a season's end, a void total's correction once took from an addition that was carried over. Rows with over 440 bits of values may have no makeup. A copy of a counted correction was once told `superseded` after a lost log. Seed 334 of the model of a tally gave a false `lost`, and was not played again after a partial mend |
+| Base camp | After a backup, a rover under load gave no answer for 10 s, since it erases records on the API's thread. One load gave a rover's records out of order after it and its gateway had lost their disks. A restore takes over another gateway's note of its last backup |
+| Rests | A resting fleet's rover learns only about one missed result a run. The ages in claims are still numbers |
+| The firmware | Among 800, with short keys, it missed 5 runs of 14 on 0.15.0. An order to it is told `delivered`, though it has no inbox |
+| Tools | `check` passed histories with ids that do not exist in `relays_down`, with a line doubled, and with a last fate of `waiting`. `audit --with down=100` passes |
+| The simulator | A break that passes frames one way left out up to a tenth of the rovers |
+
+## Cases that no longer fit
+
+| Case | Why | The same promise is tested by |
+|---|---|---|
+| Relays that are moved, or bound again, wait for every rover | They give `bind` no answer, and [trusting that undid a run](a-voter-s-mark.md) | The same cases with `--moved`, which pass |
+| A resent correction eats a counted total | Its total names no revision, and is refused | [A test of the same loss](bugs/a-resent-correction-took-from-a-later-total.md) |
