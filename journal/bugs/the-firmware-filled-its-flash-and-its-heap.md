@@ -13,3 +13,7 @@ The firmware had 3 kB of room left for code, so the part of the outbox that send
 **Cost.** Fewer than 33 results are kept if they are over 700 bytes long without their ids: about 10 that are full of orders. With room for 33 of those, the fullest log fills the store.
 
 **Test.** `the_longest_records_never_fill_the_store`, with 2,000 rovers, the longest keys and a start for each run.
+
+## The code outgrew its flash too
+
+The fixes of 0.16.0 took the code from 686 KiB to 64 bytes over its 704, and it no longer linked. Derived debug output now gives only a type's or a variant's name, which saves 3 KiB. Taking pages from the data would have changed the flash's format. So the next change of the core has 3 KiB of room, and must find more.
