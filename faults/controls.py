@@ -173,6 +173,8 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an order that is never delivered", "orders", with_event(later | never_sent)
 
     def unheard(line: Line) -> Line:
+        if line["type"] == "received":
+            return line | {"type": "seen"}
         if line["type"] not in ("outcome", "learned") or line["run"] > delivered["run"]:
             return line
         if line["station"] == sent["station"] != sent["to"]:

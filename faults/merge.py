@@ -206,6 +206,10 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
                 end_slot = line["end_slot"] + timeline.slots - slots
                 yield line | {"type": "outcome", "end_slot": end_slot}
                 yield about | after | {"type": "seen"}
+                for it in line.get("received", []):
+                    yield (
+                        about | after | {"type": "received", "from": it["from"], "text": it["text"]}
+                    )
             if "learned" in line:
                 yield about | after | line["learned"] | {"type": "learned"}
 

@@ -1,6 +1,7 @@
 """Sends orders until they are delivered, and judges them by docs/orders.md."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -72,6 +73,12 @@ def judge_orders(
     for event in (it for it in record.events if it["type"] == "learned"):
         learned_in.setdefault((event["station"], event["run"]), event["at"]["run"])
 
+    # So does one to which the relays have brought the order itself.
+    received_in: dict[tuple[int, str], float] = defaultdict(lambda: math.inf)
+    for event in (it for it in record.events if it["type"] == "received"):
+        key = event["station"], event["text"]
+        received_in[key] = min(received_in[key], event["run"])
+
     def has_learned(rover: int, run: int, by: int) -> bool:
         """It may have been asked long after. Its receipt then took a later run that counted it."""
         later = (it for at, it in decisions.items() if run < at <= by)
@@ -98,6 +105,7 @@ def judge_orders(
             held_in = [it for it in carriers[text] if it <= run]
             lacking = sum(
                 rovers[it].outcomes.get(run) == "aborted"
+                and received_in[it, text] > fate["at"]["run"]
                 and not any(
                     rovers[it].outcomes.get(at) == "committed"
                     or has_learned(it, at, fate["at"]["run"])

@@ -369,6 +369,7 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [The fault test's record lacked the orders that relays brought](bugs/the-fault-test-s-record-lacked-received-orders.md)
 - [A theft was pinned to hardware that never joined](bugs/a-theft-was-pinned-to-hardware-that-never-joined.md)
 - [A backup could not close a season](bugs/a-backup-could-not-close-a-season.md)
 - [A backup outranked a new log](bugs/a-backup-outranked-a-new-log.md)
