@@ -3,13 +3,14 @@
 //! `cargo run --release -p quiet-mesh-sim --example phases -- --help`
 
 mod play;
+mod reports;
+mod spending;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use clap::{Parser, ValueEnum};
-use quiet_mesh_core::{Census, PhaseKind, Timing};
+use quiet_mesh_core::{Catalog, PhaseKind, Timing};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use rayon::prelude::*;
@@ -76,12 +77,21 @@ struct Options {
     /// So does a flood, elsewhere, but it spares the guards.
     #[arg(long, default_value_t = 0.0)]
     flood: f64,
+    /// Each strikes at one of so many listeners, the nearest to the centre.
+    #[arg(long)]
+    central: Option<usize>,
     /// A further share of the relays is down.
     #[arg(long, default_value_t = 0.0)]
     bad_batch: f64,
     /// The share of frames lost on each link.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,
+    /// With `orders`, one rover gives an order in each run. With `sites`, each has a site.
+    #[arg(long, default_value = "census", value_delimiter = ',')]
+    algorithms: Vec<String>,
+    /// The bytes of each rover's report. Eight rovers read them, from one end to the other.
+    #[arg(long, default_value_t = 0)]
+    reports: usize,
     /// Fleets, each on a ground of its own.
     #[arg(long, default_value_t = 16)]
     fleets: u64,
@@ -91,7 +101,7 @@ struct Options {
     /// The seed of the first fleet. Each later one takes the next.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Prints the first fleet's phases too.
+    /// Prints the first fleet's phases too, and where the air of its last run went.
     #[arg(long)]
     phases: bool,
 }
@@ -134,7 +144,9 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
     (scenario.impairments.shadowing, scenario.ground_seed) = (options.shadowing, seed);
     scenario.impairments.shadows = serde_json::from_value(options.shadows.clone().into())?;
     scenario.impairments.channel = serde_json::from_value(options.channel.clone().into())?;
+    scenario.class.reports = options.reports;
     scenario.lay_fence()?;
+    (scenario.class).fit(&*Catalog::default().resolve(&options.algorithms)?);
     Ok(scenario)
 }
 
@@ -153,10 +165,10 @@ fn print_phases(timing: &Timing) {
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let census = Arc::new(Census);
+    let algorithm = Catalog::default().resolve(&options.algorithms)?;
     let fleet = |seed| {
         let scenario = scenario(&options, seed)?;
-        let samples = play(&scenario, census.clone(), &options, seed)?;
+        let samples = play(&scenario, algorithm.clone(), &options, seed)?;
         Ok((scenario.class, samples))
     };
     let seeds = options.seed..options.seed + options.fleets;
@@ -164,6 +176,8 @@ fn main() -> Result<()> {
     let samples = Vec::from_iter(fleets.iter().flat_map(|it| &it.1));
     if options.phases {
         print_phases(&Timing::of(&fleets[0].0));
+        let spent = fleets[0].1.iter().filter_map(|it| it.spending.as_ref());
+        spent.for_each(|it| it.print());
     }
     let timings = Vec::from_iter(fleets.iter().map(|it| Timing::of(&it.0)));
     let span = |figure: fn(&Timing) -> f64| {
@@ -218,5 +232,22 @@ fn main() -> Result<()> {
         samples.iter().filter(|it| it.has_retried).count(),
         span(Timing::retry_seconds),
     );
+    if options.reports > 0 {
+        let mut reads = Vec::from_iter(samples.iter().flat_map(|it| {
+            let share = |&read| (100.0 * read as f64 / it.up as f64, it.name);
+            it.reports_read.iter().map(share)
+        }));
+        reads.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let worst = reads
+            .iter()
+            .take(6)
+            .map(|it| format!("{:.0} in {:?}", it.0, it.1));
+        println!(
+            "  the window takes {} s; {:.2}% of the reports are read; the worst readers' %: {}",
+            span(Timing::window_seconds),
+            reads.iter().map(|it| it.0).sum::<f64>() / reads.len() as f64,
+            Vec::from_iter(worst).join(", "),
+        );
+    }
     Ok(())
 }

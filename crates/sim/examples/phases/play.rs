@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{
-    Algorithm, Change, Event, Input, PhaseKind, RadioUse, Role, Stall, StationId, Time,
+    Algorithm, Change, Event, Input, Order, OrderId, PhaseKind, RadioUse, Role, Stall, StationId,
+    Time,
 };
 use quiet_mesh_scenario::{Link, Mesh, Scenario};
 use quiet_mesh_sim::air::{Medium, Reception, Service};
@@ -14,6 +15,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::Options;
+use crate::reports::Window;
+use crate::spending::Spending;
 
 /// What one run achieved. Counts are of the rovers that were up throughout and had their rows.
 #[derive(Default)]
@@ -36,10 +39,14 @@ pub struct Sample {
     pub relay_s: f64,
     /// Whether anyone transmitted in a retry.
     pub has_retried: bool,
+    /// By each reader.
+    pub reports_read: Vec<usize>,
+    pub spending: Option<Spending>,
 }
 
 impl Probe for Sample {
     fn plans(&mut self, block: Block<'_>) {
+        self.spending.iter_mut().for_each(|it| it.plans(&block));
         for (plan, &is_relay) in block.plans.iter().zip(block.in_fence) {
             let used = RadioUse::of(plan, &block.layout);
             self.has_retried |= block.layout.is_retry && !used.transmit.is_zero();
@@ -51,18 +58,22 @@ impl Probe for Sample {
     }
 
     fn needs(&self, _: Reception<'_>) -> bool {
-        false
+        self.spending.is_some()
+    }
+
+    fn frame(&mut self, _: u64, frame: Reception<'_>, _: &mut [u8]) {
+        self.spending.iter_mut().for_each(|it| it.hear(frame));
     }
 }
 
 pub fn play(
     scenario: &Scenario,
-    census: Arc<dyn Algorithm>,
+    algorithm: Arc<dyn Algorithm>,
     options: &Options,
     seed: u64,
 ) -> Result<Vec<Sample>> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut sim = Sim::new(&player::setup(scenario, census, seed)?);
+    let mut sim = Sim::new(&player::setup(scenario, algorithm, seed)?);
     let (rovers, fleet) = (scenario.rovers(), sim.fleet().clone());
     let tallies = Vec::from_iter(rovers.iter().map(|_| rng.random::<u32>()));
     for (&id, &tally) in rovers.iter().zip(&tallies) {
@@ -73,7 +84,11 @@ pub fn play(
             &Input::new("priority", Change::Set(rng.random_range(0..=100))),
         );
     }
-    let mut play_run = |run| {
+    let has = |name: &str| options.algorithms.iter().any(|it| it.starts_with(name));
+    for &id in rovers.iter().filter(|_| has("sites")) {
+        sim.submit(id, 2, &Input::new("site", Change::Set(u32::from(id) + 1)));
+    }
+    let mut play_run = |run: u64| {
         let mesh = mesh(scenario, options, rng);
         *sim.medium() = Medium::new(mesh.clone(), rng.random());
         let (mut sample, failures) = (Sample::default(), failures(&sim, &mesh, options, rng));
@@ -90,6 +105,21 @@ pub fn play(
             owed.clear();
         }
         sample.owed = owed.len();
+        let is_shown = options.phases && (seed, run + 1) == (options.seed, options.runs);
+        sample.spending = is_shown.then(Spending::default);
+        let mut window = (options.reports > 0).then(|| Window::open(&mut sim, &mesh, &up, rng));
+        if has("orders") {
+            let order = Order {
+                id: OrderId::of_key(&run.to_string()),
+                to: up.choose(rng).copied(),
+                text: "Return to the depot".into(),
+                last_run: None,
+                is_urgent: false,
+                given: None,
+                place: None,
+            };
+            ensure!(sim.order(up[0], order).is_ok(), "an order is refused");
+        }
         for block in 0..fleet.timing().blocks_per_run() {
             for &(id, _) in failures.iter().filter(|it| it.1 == block) {
                 match fleet.roles()[usize::from(id)] {
@@ -105,6 +135,9 @@ pub fn play(
         );
         let mut agreed = None;
         for (id, event) in sim.take_events() {
+            if let (Event::Window(heard), Some(window)) = (&event, &mut window) {
+                window.hear(id, heard, &up);
+            }
             if let Event::Outcome(outcome) = event
                 && outcome.run == run
                 && let Some(decision) = outcome.decision
@@ -125,6 +158,7 @@ pub fn play(
             let sum: u64 = counted.map(|it| u64::from(*it.1)).sum();
             ensure!(decision.result["sum"] == sum, "a wrong sum");
         }
+        sample.reports_read = window.map(Window::close).unwrap_or_default();
         sample.stalls = (up.iter())
             .filter_map(|&id| sim.node(id)?.status().last_run?.stall)
             .collect();
@@ -205,6 +239,7 @@ fn failures(sim: &Sim, mesh: &Mesh, options: &Options, rng: &mut StdRng) -> Vec<
     let mut listeners = Vec::from_iter(relays.filter(|it| it.1.colour.is_some()));
     listeners.sort_by_key(|it| layout.rank(it.0));
     failures.extend(options.root.then(|| (listeners[0].1.id, moment(true, rng))));
+    listeners.truncate(options.central.unwrap_or(listeners.len()));
     for (across_m, takes_guards) in [(options.rockfall, true), (options.flood, false)] {
         let middle = listeners.choose(rng).expect("a fence has some").1.place();
         let block = moment(options.mid_run, rng);
