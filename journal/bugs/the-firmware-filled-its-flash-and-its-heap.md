@@ -16,4 +16,6 @@ The firmware had 3 kB of room left for code, so the part of the outbox that send
 
 ## The code outgrew its flash too
 
-The fixes of 0.16.0 took the code from 686 KiB to 64 bytes over its 704, and it no longer linked. Derived debug output now gives only a type's or a variant's name, which saves 3 KiB. Taking pages from the data would have changed the flash's format. So the next change of the core has 3 KiB of room, and must find more.
+The fixes of 0.16.0 took the code from 686 KiB to 64 bytes over its 704, and it no longer linked. Derived debug output now gives only a type's or a variant's name, which saves 3 KiB. Taking pages from the data would have changed the flash's format.
+
+More room came from the target. Its stock description keeps a frame pointer, and building without one took the code from 701 KiB to 674. LLVM's own switches gave under 1 KiB: more rounds of outlining saved 0.8, and hoisting with register allocation across calls saved nothing. Twenty kinds of `BTreeMap` are another 54 KiB, which nobody has tried to share.
