@@ -1,6 +1,6 @@
 //! Finds the slots in which exactly one transmission reaches a receiver.
 
-use quiet_mesh_core::{FULL_RANGE, Plan, StationId};
+use quiet_mesh_core::{FULL_RANGE, Plan};
 
 use super::reach::{Hop, Reach};
 
@@ -75,18 +75,8 @@ impl<'a> Clean<'a> {
         );
     }
 
-    pub fn holds(&self, receiver: usize, offset: u32) -> bool {
+    fn holds(&self, receiver: usize, offset: u32) -> bool {
         bit(&self.clean[receiver], offset)
-    }
-
-    pub fn spoil(&mut self, receiver: usize, offset: u32) {
-        self.clean[receiver][offset as usize / 64 % TILE_WORDS] &= !(1 << (offset % 64));
-    }
-
-    pub fn reaches(&self, speaker: usize, hearer: StationId, offset: u32) -> bool {
-        let range = self.range(speaker, offset);
-        let mut hops = self.reach.hearers[speaker].iter();
-        hops.any(|hop| hop.end == hearer && self.spans(hop, range, offset))
     }
 
     fn spans(&self, hop: &Hop, range: u16, offset: u32) -> bool {

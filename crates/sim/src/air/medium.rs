@@ -115,17 +115,18 @@ impl Medium {
             .reach
             .get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
         self.receptions.clear();
+        let loses = |slot, speaker: StationId, hearer: StationId| {
+            let (lossy, key) = (&reach.lossy[usize::from(speaker)], &self.loss_key);
+            let position = [run, slot, speaker.into(), hearer.into()];
+            (lossy.binary_search_by_key(&hearer, |it| it.0))
+                .is_ok_and(|at| link_draw(key, position) < lossy[at].1)
+        };
         if let Some(mut sum) = Sum::new(reach, plans) {
             let (mut receivers, mut all) = (Vec::new(), speeches(plans).into_iter().peekable());
             while let Some((offset, speaker)) = all.next() {
                 let is_last = all.peek().is_none_or(|next| next.0 != offset);
                 let (slot, from) = (first_slot + Slot::from(offset), usize::from(speaker));
-                let loses = |hearer: StationId| {
-                    let position = [run, slot, speaker.into(), hearer.into()];
-                    (reach.lossy[from].binary_search_by_key(&hearer, |it| it.0)).is_ok_and(|it| {
-                        link_draw(&self.loss_key, position) < reach.lossy[from][it].1
-                    })
-                };
+                let loses = |hearer| loses(slot, speaker, hearer);
                 let listeners =
                     sum.receivers((offset as usize, from), is_last, loses, &mut receivers);
                 if !receivers.is_empty() || kept(speaker) {
@@ -141,16 +142,14 @@ impl Medium {
             clean.find(plans, tile_of(speeches[0].0));
             for &(offset, speaker) in speeches {
                 let (slot, from) = (first_slot + Slot::from(offset), usize::from(speaker));
-                for &(hearer, loss) in &reach.lossy[from] {
-                    let position = [run, slot, speaker.into(), hearer.into()];
-                    if clean.holds(hearer.into(), offset)
-                        && clean.reaches(from, hearer, offset)
-                        && link_draw(&self.loss_key, position) < loss
-                    {
-                        clean.spoil(hearer.into(), offset);
+                let mut listeners = clean.listeners(from, offset, &mut receivers);
+                if !reach.lossy[from].is_empty() {
+                    for at in 0..std::mem::take(&mut listeners) {
+                        let hearer = receivers[at];
+                        receivers[listeners] = hearer;
+                        listeners += usize::from(!loses(slot, speaker, hearer));
                     }
                 }
-                let listeners = clean.listeners(from, offset, &mut receivers);
                 let posts = clean.posts(from, offset, &mut receivers[listeners..]);
                 if listeners + posts > 0 || kept(speaker) {
                     let receivers = &receivers[..listeners + posts];
