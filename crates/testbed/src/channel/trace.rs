@@ -1,4 +1,4 @@
-//! When each answer came and each block ended, for `benches/where`.
+//! When each answer came and each block ended, for `benches/where` and `benches/pace`.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};

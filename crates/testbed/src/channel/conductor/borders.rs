@@ -264,6 +264,7 @@ impl Conductor {
             resolved => resolved??,
         };
         self.offered = None;
+        (self.calendar()).inspect(|it| self.trace_lag("resolved", serial, it));
         block.is_recorded = !lacks_covers;
         self.flow.counts.radios.rovers += radios.rovers;
         self.flow.counts.radios.relays += radios.relays;

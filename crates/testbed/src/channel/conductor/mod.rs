@@ -241,6 +241,15 @@ impl Conductor {
         )
     }
 
+    /// Traces a step towards playing a block, with how long ago the real clock was to begin it.
+    fn trace_lag(&mut self, step: &str, serial: Serial, calendar: &Calendar) {
+        self.trace.note(step, || {
+            let air = self.pace.air_at(Instant::now()).unwrap_or_default();
+            let lag = air.saturating_sub(calendar.air_time(calendar.start(serial)));
+            [calendar.locate(serial).1.index, lag.as_micros() as u64]
+        });
+    }
+
     fn log_lateness(&mut self) {
         let (frames, run) = (self.flow.counts.late_frames, self.time.run());
         if frames > self.lateness_logged.0 && run != self.lateness_logged.1 {

@@ -74,6 +74,7 @@ impl Conductor {
                 return;
             }
             self.awaited.is_cued = true;
+            self.trace_lag("cued", self.next_serial(calendar), calendar);
             self.ask_everyone(calendar);
         }
     }
@@ -200,6 +201,7 @@ impl Conductor {
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let needs = self.needs(calendar);
         let (serial, layout) = (needs.serial, needs.block);
+        self.trace_lag("planned", serial, calendar);
         let has_beacon =
             || (layout.first_slot..layout.end_slot()).any(|it| calendar.0.is_beacon(it));
         let mut parts = vec![Part::Off; self.endpoints.roster().into()];
