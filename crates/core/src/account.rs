@@ -18,6 +18,7 @@ use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
 use crate::storage::log::keeper::{Keeper, Step};
 use crate::storage::log::{Birth, Log, refuse};
+use crate::storage::outbox::saving::OutboxWriter;
 use crate::storage::outbox::{Outbox, Sender, Taking};
 use crate::storage::saver::{After, Saved, Saver};
 use crate::storage::snapshot_record::{self, Kept, Unwritten};
@@ -48,6 +49,7 @@ pub(crate) struct Account {
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
+    outbox_writer: OutboxWriter,
     /// The last run that it knows to be decided.
     pub committed: Option<Run>,
     /// The values of the memo fields. They are hints, and a restart forgets them.
@@ -112,7 +114,7 @@ impl Account {
         // A later store has gone back to these times, and this one may have aborts from beyond them.
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
-        let mut outbox = Outbox::load(store, &mut lineage)?;
+        let (mut outbox, outbox_writer) = Outbox::load(store, &mut lineage)?;
         if keeper.was_put_back {
             outbox.forget_receipts();
         }
@@ -129,6 +131,7 @@ impl Account {
             snapshot: Arc::new(snapshot),
             saved_outbox: outbox.clone(),
             outbox,
+            outbox_writer,
             committed: head.committed,
             memos: Values::default(),
             idle_run: None,
@@ -269,7 +272,7 @@ impl Account {
     pub fn enter(&mut self, run: Run) -> Option<(Entry, Option<Bundle>)> {
         self.saver.lineage.note_clock(run);
         if (self.outbox).note_doubt(self.in_touch.filter(|&it| Some(it) > self.committed)) {
-            (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record_later(it));
+            self.save_outbox_later();
         }
         let (fleet, keeper) = (&*self.fleet, &self.saver.keeper);
         if self.is_logging(run) {
@@ -405,7 +408,7 @@ impl Account {
     /// Takes the orders in a result of `run` that the rover did not commit, as it saves that.
     pub fn learn_orders(&mut self, run: Run, decision: &Decision) {
         if (self.outbox).hold_result(self.id, run, decision, count(self.snapshot.run())) {
-            (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record_later(it));
+            self.save_outbox_later();
         }
     }
 
@@ -427,15 +430,19 @@ impl Account {
     }
 
     pub fn save_outbox(&mut self) {
-        (self.outbox.records().into_iter()).for_each(|it| self.saver.save_record(it));
+        let records = self.outbox_writer.records(&self.outbox);
+        (records.into_iter()).for_each(|it| self.saver.save_record(it));
+    }
+
+    fn save_outbox_later(&mut self) {
+        let records = self.outbox_writer.records(&self.outbox);
+        (records.into_iter()).for_each(|it| self.saver.save_record_later(it));
     }
 
     /// Notes that the last write has ended. Returns what it saved, and whether orders are among that.
     pub fn written(&mut self, after: Option<After>) -> Option<(Saved, bool)> {
         let saved = self.saver.finish(after)?;
-        let bytes = saved.cargo.records.get(&Record::Outbox);
-        let outbox = bytes.and_then(|it| Record::Outbox.decode(it).ok());
-        let has_orders = outbox.map(|outbox| self.saved_outbox = outbox).is_some();
+        let has_orders = self.saved_outbox.note_saved(&saved.cargo.records);
         if saved.ended.outcomes.iter().any(|it| it.recovery.is_some()) {
             self.doubt_orders();
         }

@@ -33,6 +33,8 @@ pub enum Record {
     Outbox,
     /// What the station may have lost of its orders, and what it still owes for those that have ended.
     OrderLog,
+    /// How those two have changed since they were saved, by its place among the changes.
+    OutboxChange(u64),
     /// The runs that the snapshot builds on, though they were not known to have committed.
     Adopted,
     /// The runs that the station saved and did not commit, since its last commit.
@@ -86,6 +88,7 @@ impl Record {
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
             Record::OrderLog => (28, 0),
+            Record::OutboxChange(place) => (29, place),
             Record::Adopted => (18, 0),
             Record::Unproven => (19, 0),
             Record::Handovers => (20, 0),
@@ -103,8 +106,18 @@ impl Record {
     /// The record that has this [`key`](Self::key).
     pub fn from_key(key: (u8, u64)) -> Option<Self> {
         use Record::*;
-        let numbered =
-            [Outcome, Learned, Held, Input, Session, Key, Proof, Refusal].map(|kind| kind(key.1));
+        let numbered = [
+            Outcome,
+            Learned,
+            OutboxChange,
+            Held,
+            Input,
+            Session,
+            Key,
+            Proof,
+            Refusal,
+        ]
+        .map(|kind| kind(key.1));
         let single = [
             Head,
             Snapshot,
@@ -133,6 +146,7 @@ impl Record {
             Record::Log
                 | Record::Outbox
                 | Record::OrderLog
+                | Record::OutboxChange(_)
                 | Record::Input(_)
                 | Record::Session(_)
                 | Record::Refusal(_)

@@ -3,14 +3,17 @@
 //! The outbox is part of the log, so it outlasts the loss of either file. Invariants: no order is forgotten while
 //! the station still works on it, and no urgent order is given up on a doubt.
 
+mod edits;
 pub(crate) mod moments;
 pub(crate) mod order;
 mod order_log;
 mod owed;
+pub(crate) mod saving;
 mod withdrawals;
 
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
+use core::cell::LazyCell;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -19,15 +22,13 @@ use self::moments::Placing;
 use self::order::{MAX_URGENT_LEN, Order, OrderFate, OrderRefusal, Sending, Summary};
 use self::order_log::OrderLog;
 use self::owed::Owed;
+use self::saving::OutboxWriter;
 use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
 use crate::snapshot::orders::{Brought, Item, Letter, Moment, Note, Receipt, Terms};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
-use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
-use crate::{
-    Decision, Fleet, KEPT_RUNS, OrderId, Record, Run, RunCount, StationId, Store, StoreError,
-};
+use crate::{Decision, Fleet, KEPT_RUNS, OrderId, Run, RunCount, StationId, Store, StoreError};
 
 /// A station remembers so many orders that are withdrawn, and as many that have ended otherwise. It takes no new
 /// order while as many withdrawals wait for a run.
@@ -115,9 +116,12 @@ fn runs_a_day(fleet: &Fleet) -> Run {
 }
 
 impl Outbox {
-    pub fn load(store: &dyn Store, lineage: &mut Lineage) -> Result<Self, StoreError> {
-        let mut outbox: Outbox = load(store, Record::Outbox)?.unwrap_or_default();
-        outbox.log = OrderLog::load(store)?;
+    pub fn load(
+        store: &dyn Store,
+        lineage: &mut Lineage,
+    ) -> Result<(Self, OutboxWriter), StoreError> {
+        let (mut outbox, writer) = OutboxWriter::read(store)?;
+        outbox.log.look_for_results(store)?;
         let marks = SENDS.then(|| order_log::take_marks(lineage, &mut outbox.log.forgotten));
         for marked in marks.into_iter().flatten() {
             outbox.open.retain(|it| it.letter.id != marked.id);
@@ -125,19 +129,12 @@ impl Outbox {
                 outbox.remember(marked);
             }
         }
-        Ok(outbox)
+        Ok((outbox, writer))
     }
 
     /// The store is older than the log, and may lack the orders that these receipts would vouch for.
     pub fn forget_receipts(&mut self) {
         (self.owed, self.received) = Default::default();
-    }
-
-    pub fn records(&self) -> [(Record, Vec<u8>); 2] {
-        [
-            encode(Record::Outbox, self),
-            encode(Record::OrderLog, &self.log),
-        ]
     }
 
     /// Notes that a lost log may have taken orders for the runs up to `run`. Returns whether that is news.
@@ -387,7 +384,7 @@ impl Outbox {
             };
             let repeats = due.chain(offered.filter(|it| holders(it).is_some()));
             let mut repeats = Vec::from_iter(repeats.filter(may_come));
-            repeats.sort_by_key(|it| mix(run, u64::from_le_bytes(it.letter.content())));
+            repeats.sort_by_cached_key(|it| mix(run, u64::from_le_bytes(it.letter.content())));
             let items = repeats.iter().map(|it| (run + 1, Item::Letter(&it.letter)));
             let carried =
                 |letter: &Letter| repeats.iter().find(|it| it.letter.id == letter.id)?.carried;
@@ -806,7 +803,9 @@ impl Outbox {
                 false => self.open.push_back(open),
             }
         }
-        let is_open = |id| self.open.iter().any(|it| it.letter.id == id);
+        // After a lost disk every open order is in these lists.
+        let open = LazyCell::new(|| BTreeSet::from_iter(self.open.iter().map(|it| it.letter.id)));
+        let is_open = |id| open.contains(&id);
         self.taken_before.retain(|&id| is_open(id));
         self.undated.retain(|&id| is_open(id));
         self.holders.retain(|it| is_open(it.0));

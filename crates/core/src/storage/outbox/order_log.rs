@@ -8,10 +8,9 @@ use super::order::{OrderFate, Summary, Urgency};
 use super::withdrawals::Withdrawals;
 use crate::snapshot::orders::{Content, Letter, Moment};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
-use crate::storage::store::load;
-use crate::{Decision, Fleet, LEARNABLE_RUNS, Record, Run, RunCount, Store, StoreError};
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, RunCount, Store, StoreError};
 
-/// The value of [`Record::OrderLog`].
+/// The value of [`Record::OrderLog`](crate::Record).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct OrderLog {
     /// Withdrawals that take only spare room, since no fate waits for them. An earlier release has confirmed them with
@@ -39,12 +38,12 @@ pub(super) struct Broadcast {
 }
 
 impl OrderLog {
-    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        let mut log: OrderLog = load(store, Record::OrderLog)?.unwrap_or_default();
-        for it in &mut log.broadcasts {
+    /// Notes which of its broadcasts the `store` has no result of.
+    pub fn look_for_results(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        for it in &mut self.broadcasts {
             it.lacks_result = Decision::known(it.run, store)?.is_none();
         }
-        Ok(log)
+        Ok(())
     }
 
     pub fn add_broadcast(&mut self, letter: Letter, run: Run) {
@@ -111,8 +110,9 @@ fn a_log_that_only_marked_its_withdrawals_gives_them_up_and_keeps_its_other_orde
         fate: OrderFate::Withdrawn,
         ..marked[0].clone()
     });
-    store.put(&old.records().into()).unwrap();
-    let outbox = super::Outbox::load(&store, &mut unread).unwrap();
+    let write = super::OutboxWriter::default().records(&old);
+    store.put(&write).unwrap();
+    let (outbox, _) = super::Outbox::load(&store, &mut unread).unwrap();
     assert_eq!(
         [ids[0], ids[2]].map(|it| outbox.find(it).unwrap().fate),
         [OrderFate::Withdrawn, OrderFate::Unknown]

@@ -18,7 +18,7 @@ const MAX_OWED: usize = 2 * MAX_WAITING;
 
 /// Each after the run from which it has waited.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Owed(Vec<(Run, Receipt)>);
+pub(super) struct Owed(pub Vec<(Run, Receipt)>);
 
 impl Owed {
     pub fn add(&mut self, since: Run, receipt: Receipt) {

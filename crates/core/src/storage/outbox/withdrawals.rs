@@ -15,12 +15,12 @@ const CHANCES: u8 = 3;
 pub(super) struct Withdrawals {
     /// The last run that may have carried an order with the sender none the wiser.
     pub missed: Option<Run>,
-    waiting: Vec<Waiting>,
+    pub waiting: Vec<Waiting>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Waiting {
-    content: Content,
+pub(super) struct Waiting {
+    pub content: Content,
     to: Option<StationId>,
     given: Run,
     /// Whether a run is known to have carried it, or a lost disk may have had one do so.
