@@ -13,7 +13,7 @@ mod segment;
 mod store_file;
 mod volume;
 
-pub(crate) use self::queue::Queue;
+pub(crate) use self::queue::{Eraser, Queue};
 use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::PathBuf;

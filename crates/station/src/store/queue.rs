@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 
 use quiet_mesh_core::reports::{Progress, Queued};
 use quiet_mesh_private::create_private;
@@ -27,11 +28,16 @@ pub(crate) struct Queue {
     last_place: PathBuf,
 }
 
+/// The thread that [erases](Queue::erase) records, if any has.
+pub(crate) type Eraser = Option<JoinHandle<()>>;
+
 /// What a start finds.
 pub(crate) struct Found {
     /// In their order.
     pub records: Vec<Queued>,
     pub progress: Progress,
+    /// The places of those that the rover has let go of, and whose files are yet to be [erased](Queue::erase).
+    pub forgotten: Vec<u64>,
     /// Whether a record is in neither copy.
     pub has_lost: bool,
 }
@@ -65,11 +71,9 @@ impl Queue {
         let (mut records, mut has_lost) = (Vec::new(), false);
         // A copy that is old may still have earlier ones. If that record is gone, these are of a new chain.
         let first = places.get(&progress.first_place()).copied().unwrap_or(0);
-        for &place in &places {
+        for &place in places.range(first..) {
             let files = self.files(place);
-            if place < first {
-                files.iter().for_each(|it| drop(fs::remove_file(it)));
-            } else if let Some(queued) = files.iter().find_map(|it| read(it)) {
+            if let Some(queued) = files.iter().find_map(|it| read(it)) {
                 records.push(queued);
             } else {
                 log::error!("{} is damaged", files[0].display());
@@ -83,6 +87,7 @@ impl Queue {
         Found {
             records,
             progress,
+            forgotten: places.range(..first).copied().collect(),
             has_lost,
         }
     }
@@ -108,14 +113,28 @@ impl Queue {
     }
 
     /// Syncs nothing, since the run's outcome would wait. Base camp's answers make up for what is lost of it.
-    pub fn note(&self, progress: Progress, forgotten: &[u64]) -> io::Result<()> {
+    pub fn note(&self, progress: Progress) -> io::Result<()> {
         let noted = self
             .copies
             .each_ref()
             .map(|it| write_unsynced(&it.join(PROGRESS), &progress));
-        let files = forgotten.iter().flat_map(|&place| self.files(place));
-        files.for_each(|it| drop(fs::remove_file(it)));
         noted.into_iter().collect()
+    }
+
+    /// Removes the files of `forgotten` records on a thread of its own, since a backup can free thousands at once. No
+    /// later record has such a place, and a start finds any that are left. It waits for an `earlier` such thread, so
+    /// that those have no gap.
+    pub fn erase(&self, forgotten: Vec<u64>, earlier: Eraser) -> Eraser {
+        if forgotten.is_empty() {
+            return earlier;
+        }
+        let queue = self.clone();
+        let files = forgotten.into_iter().flat_map(move |it| queue.files(it));
+        let erase = || {
+            drop(earlier.map(JoinHandle::join));
+            files.for_each(|it| drop(fs::remove_file(it)));
+        };
+        thread::Builder::new().spawn(erase).ok()
     }
 
     fn files(&self, place: u64) -> [PathBuf; 2] {
@@ -149,4 +168,37 @@ fn read<T: DeserializeOwned>(file: &Path) -> Option<T> {
     let (sum, bytes) = bytes.split_first_chunk()?;
     (crc32fast::hash(bytes).to_le_bytes() == *sum).then_some(())?;
     postcard::from_bytes(&[bytes, &MISSING_FIELDS].concat()).ok()
+}
+
+#[test]
+fn neither_a_note_nor_a_start_waits_for_forgotten_records_to_be_erased() {
+    use quiet_mesh_core::reports::Reporter;
+
+    let dir = tempfile::TempDir::new().unwrap();
+    let queue = Queue {
+        copies: ["identity/records", "state/records"].map(|it| dir.path().join(it)),
+        last_place: dir.path().join("last-record"),
+    };
+    let mut reporter = Reporter::new(0, [0; 32], Vec::new(), Progress::default());
+    let saved = ["a", "b", "c"].map(|key| {
+        let queued = reporter.admit(key.into(), vec![], 1).unwrap().unwrap();
+        queue.save(&queued).unwrap();
+        reporter.add(queued.clone());
+        queued
+    });
+    let places = saved.each_ref().map(|it| it.record.place);
+    let on_disk = || places.map(|it| queue.files(it).iter().filter(|it| it.exists()).count());
+    let kept = Reporter::new(0, [0; 32], saved[2..].into(), Progress::default());
+    queue.note(kept.progress()).unwrap();
+    // The station dies after it has erased some.
+    queue
+        .erase(places[..1].into(), None)
+        .unwrap()
+        .join()
+        .unwrap();
+    let found = queue.load();
+    assert_eq!((&found.records[..], found.has_lost), (&saved[2..], false));
+    assert_eq!(on_disk(), [0, 2, 2]);
+    queue.erase(found.forgotten, None).unwrap().join().unwrap();
+    assert_eq!(on_disk(), [0, 0, 2]);
 }

@@ -23,7 +23,7 @@ use crate::Folder;
 use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
 use crate::fleet::{Identity, random_secret};
-use crate::store::Queue;
+use crate::store::{Eraser, Queue};
 use crate::uptime::Uptime;
 
 /// Windows wait for a gateway while they take no more than this, which is over a day of 800 rovers' 128 bytes.
@@ -38,6 +38,7 @@ const TOLD_S: u32 = 3_600;
 pub(super) struct Reports {
     reporter: RefCell<Reporter>,
     queue: Queue,
+    eraser: Cell<Eraser>,
     /// Held from a record's admission until it is added.
     saving: Arc<Mutex<()>>,
     windows: RefCell<VecDeque<Window>>,
@@ -65,6 +66,7 @@ impl Reports {
         Ok(Reports {
             dropped: Cell::default(),
             reporter: reporter.into(),
+            eraser: queue.erase(found.forgotten, None).into(),
             queue,
             saving: Arc::default(),
             windows: RefCell::default(),
@@ -176,7 +178,8 @@ impl Handlers {
         let mut reporter = reports.reporter.borrow_mut();
         let (before, forgotten) = (reporter.progress(), reporter.hear(&fleet, &heard));
         if reporter.progress() != before {
-            drop(reports.queue.note(reporter.progress(), &forgotten));
+            drop(reports.queue.note(reporter.progress()));
+            (reports.eraser).set(reports.queue.erase(forgotten, reports.eraser.take()));
         }
         let (run, mut windows) = (heard.run, reports.windows.borrow_mut());
         windows.retain(|it| it.run < run);
