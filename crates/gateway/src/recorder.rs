@@ -14,7 +14,7 @@ use quiet_mesh_client::{RosterEntry, Timestamp};
 use quiet_mesh_private::create_private;
 
 use crate::console::{self, Console};
-use crate::history::{CURSOR, History, Reports, Summary};
+use crate::history::{CURSOR, History, Known, NO_RUN, Reports, Summary};
 use crate::view::Part;
 use crate::{Gateway, archive};
 
@@ -35,6 +35,7 @@ struct Open {
     identity: (u64, Option<String>),
     /// The history's edition that the view has the summary of.
     summarised: Option<Option<String>>,
+    known: Known,
     saved: Option<Console>,
     /// What the history is known to have.
     roster: Option<(u32, Vec<RosterEntry>)>,
@@ -97,6 +98,7 @@ impl Recorder {
                     history,
                     identity,
                     summarised: None,
+                    known: Known::default(),
                     saved: None,
                     roster: None,
                     reports: Default::default(),
@@ -106,10 +108,13 @@ impl Recorder {
         record(&open.history, gateway)?;
         open.record_camp(gateway)?;
         let edition = open.history.edition()?;
-        if open.summarised.replace(edition.clone()) != Some(edition) {
-            let summary = Summary::load(&open.history, &gateway.setting.zone)?;
+        if open.summarised.replace(edition.clone()) != Some(edition.clone()) {
+            let read_from = open.known.catch_up(&open.history, edition)?;
+            let summary = Summary::of(&open.known, &open.history, &gateway.setting.zone)?;
             (open.history).update(&mut open.reports.0, &mut open.reports.1)?;
-            let messages = open.history.messages()?;
+            // The view has those of the archive already.
+            let messages = (read_from == 0).then(|| open.history.messages());
+            let messages = messages.transpose()?.unwrap_or_default();
             open.clearings = open.history.clearings()?;
             let mut view = gateway.view();
             let alarms = view.alarms();
@@ -133,7 +138,7 @@ impl Open {
         cleared.retain(|id, _| !self.clearings.contains_key(id));
         if roster != self.roster || !cleared.is_empty() {
             let history = &self.history;
-            history.write(|| {
+            history.write_from(|| {
                 for (epoch, entries) in roster.iter() {
                     entries
                         .iter()
@@ -141,7 +146,8 @@ impl Open {
                 }
                 cleared
                     .iter()
-                    .try_for_each(|(id, &at)| history.add_clearing(id, at))
+                    .try_for_each(|(id, &at)| history.add_clearing(id, at))?;
+                Ok(NO_RUN)
             })?;
             self.roster = roster;
         }
@@ -160,14 +166,16 @@ fn record(history: &History, gateway: &Gateway) -> Result<()> {
     if rows.is_empty() && next == end {
         return Ok(());
     }
-    history.write(|| {
+    history.write_from(|| {
+        let mut first = rows.iter().map(|it| it.run).min();
         rows.iter().try_for_each(|it| history.add_rows(it))?;
         while let reports @ [.., last] = &archive::read(store, next, BATCH.min(end - next))?[..] {
             reports.iter().try_for_each(|it| history.add_report(it))?;
+            first = reports.iter().map(|it| it.run).chain(first).min();
             next += reports.len();
             history.set_note(CURSOR, &archive::cursor(next, last))?;
         }
-        Ok(())
+        Ok(first.unwrap_or(0))
     })?;
     let recorded = rows.last().map(|it| it.run);
     (gateway.view().unrecorded_rows).retain(|it| Some(it.run) > recorded);

@@ -332,7 +332,7 @@ impl Export {
             let excluded = || {
                 span.runs
                     .iter()
-                    .flat_map(|it| &it.excluded)
+                    .flat_map(|it| &*it.excluded)
                     .map(|&it| usize::from(it))
             };
             let lens = others.iter().chain([&tallies]).map(Vec::len);

@@ -93,7 +93,7 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
             Some(present.find(it.moment.run, unchanged_until(it.moment.run), it.census?))
         }),
         days: summary.days.clone(),
-        attendance: summary.timeline.attendances().pop().map(|it| {
+        attendance: summary.timeline.attendances().next_back().map(|it| {
             present.find(
                 it.moment.run,
                 it.moment.run,
@@ -213,7 +213,7 @@ impl Present<'_> {
         let (view, setting) = (self.view, self.setting);
         let (departures, last) = (
             &view.summary.departures,
-            view.summary.timeline.attendances().pop(),
+            view.summary.timeline.attendances().next_back(),
         );
         let roster = Vec::from_iter(view.roster.iter().filter(|it| it.role == Role::Rover));
         // A run neither counts nor excludes a rover that has been added since, and has no row for it.

@@ -116,7 +116,7 @@ impl History {
 
     /// Up to version 2, the messages were only in the runs, and the roster only in the console.
     pub(super) fn fill_camp_tables(&self) -> Result<()> {
-        let messages = self.reports(|it| Vec::from_iter(Received::all_in(&it)))?;
+        let messages = self.reports(0, |it| Vec::from_iter(Received::all_in(&it)))?;
         (messages.iter().flatten()).try_for_each(|it| self.add_message(it))?;
         let console = self
             .note::<Console>(console::NOTE)

@@ -6,7 +6,7 @@
 //! A gateway's history has a write-ahead log, so that no reader holds up a writer, nor the reverse. Each write
 //! is then moved into the file itself, unless a reader is in the way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -70,9 +70,8 @@ pub(super) const FLEET: &str = "fleet";
 /// The note of how far it has its gateway's archive.
 pub(crate) const CURSOR: &str = "cursor";
 
-/// Random notes. The first is drawn when a gateway takes a file for its history, and the second with each new fact.
+/// A random note, which is drawn when a gateway takes a file for its history.
 pub(super) const BIRTH: &str = "birth";
-pub(super) const EDITION: &str = "edition";
 
 /// How long one writer waits for another.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -217,25 +216,12 @@ impl History {
             .pragma_query_value(None, name, |it| it.get(0))?)
     }
 
-    /// Changes with each [`Self::write`].
-    pub(crate) fn edition(&self) -> Result<Option<String>> {
-        self.note(EDITION)
-    }
-
     /// While this stays, so do the rows' numbers.
     pub(crate) fn birth(&self) -> Result<Option<String>> {
         self.note(BIRTH)
     }
 
-    /// Makes all the changes of `work` or none.
-    pub(crate) fn write(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.write_aside(|| {
-            work()?;
-            self.set_note(EDITION, &uuid::Uuid::new_v4().to_string())
-        })
-    }
-
-    /// The same for changes that tell nothing new of the fleet.
+    /// [`Self::write`] for changes that tell nothing new of the fleet.
     pub(crate) fn write_aside(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let begin = || {
             let transaction = self.database.unchecked_transaction()?;
@@ -361,13 +347,23 @@ impl History {
 
     /// The fields that any rows have.
     pub fn fields(&self) -> Result<Vec<String>> {
-        self.all("SELECT DISTINCT field FROM counted", |it| Ok(it.get(0)?))
+        // `DISTINCT` would read the whole index.
+        let sql = "WITH RECURSIVE fields (name) AS (SELECT min(field) FROM counted
+            UNION ALL SELECT (SELECT min(field) FROM counted WHERE field > name) FROM fields WHERE name NOT NULL)
+            SELECT name FROM fields WHERE name NOT NULL";
+        self.all(sql, |it| Ok(it.get(0)?))
     }
 
-    /// The runs whose rows it has, in order.
-    pub(super) fn runs_with_rows(&self) -> Result<Vec<Run>> {
-        let sql = "SELECT DISTINCT run FROM counted ORDER BY run";
-        self.all(sql, |it| Ok(it.get(0)?))
+    /// The runs `from` this one on whose rows it has.
+    pub(super) fn runs_with_rows(&self, from: Run) -> Result<BTreeSet<Run>> {
+        let mut runs = BTreeSet::new();
+        for field in self.fields()? {
+            let sql = "SELECT run FROM counted WHERE field = ? AND run >= ?";
+            self.each(sql, params![field, from], |it| {
+                Ok(_ = runs.insert(it.get(0)?))
+            })?;
+        }
+        Ok(runs)
     }
 
     /// Each season's number, first run, and last known run, in order.
@@ -376,23 +372,25 @@ impl History {
         self.all("SELECT * FROM seasons ORDER BY season", read)
     }
 
-    /// When each window was saved whose run has no time here, as before that run has ended.
-    pub(super) fn untimed_windows(&self) -> Result<BTreeMap<Run, Timestamp>> {
-        let sql = "SELECT run, saved_ms FROM windows WHERE run IN
-            (SELECT run FROM windows EXCEPT SELECT run FROM runs WHERE started_ms NOT NULL)";
+    /// When each window `from` this run on was saved whose run has no time here, as before that run has ended.
+    pub(super) fn untimed_windows(&self, from: Run) -> Result<BTreeMap<Run, Timestamp>> {
+        let sql = &format!(
+            "SELECT run, saved_ms FROM windows WHERE run IN (SELECT run FROM windows WHERE run >= {from}
+                EXCEPT SELECT run FROM runs WHERE run >= {from} AND started_ms NOT NULL)"
+        );
         let read = |it: &Row| Ok((it.get(0)?, Timestamp::from_millisecond(it.get(1)?)?));
         Ok(self.all(sql, read)?.into_iter().collect())
     }
 
-    /// What `keep` makes of each run's best report, in order. A run whose report is damaged is not known.
-    pub(super) fn reports<T>(&self, keep: impl Fn(RunReport) -> T) -> Result<Vec<T>> {
+    /// What `keep` makes of each run's best report, in order `from` this run on. A run whose report is damaged is not known.
+    pub(super) fn reports<T>(&self, from: Run, keep: impl Fn(RunReport) -> T) -> Result<Vec<T>> {
         let read = |row: &Row| {
             let mut report: RunReport = serde_json::from_str(row.get_ref(0)?.as_str()?)?;
             let started_ms: Option<i64> = row.get(1)?;
             report.started_at = started_ms.map(Timestamp::from_millisecond).transpose()?;
             anyhow::Ok(keep(report))
         };
-        let sql = "SELECT report, started_ms FROM runs ORDER BY run";
+        let sql = &format!("SELECT report, started_ms FROM runs WHERE run >= {from} ORDER BY run");
         Ok(Vec::from_iter(
             self.all(sql, |it| Ok(read(it).ok()))?.into_iter().flatten(),
         ))

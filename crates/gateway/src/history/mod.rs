@@ -3,6 +3,8 @@
 mod camp;
 mod database;
 mod dating;
+mod editions;
+mod known;
 mod merge;
 mod moment;
 mod records;
@@ -14,6 +16,8 @@ mod timeline;
 
 pub(crate) use database::CURSOR;
 pub use database::History;
+pub(crate) use editions::NO_RUN;
+pub(crate) use known::Known;
 pub use merge::Merged;
 pub use moment::Moment;
 pub(crate) use records::{Backlog, Claim};

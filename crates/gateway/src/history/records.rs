@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use quiet_mesh_client::{Run, StationId, Timestamp};
 use quiet_mesh_core::reports::{self, Assembler, Link};
 use rusqlite::{Row, params};
@@ -170,9 +170,10 @@ impl History {
         })
     }
 
-    pub fn record_count(&self) -> Result<u64> {
-        self.first("SELECT count(*) FROM records", [], |it| Ok(it.get(0)?))?
-            .context("SQLite gave no count")
+    /// How many came in each run `from` this one on.
+    pub(super) fn record_counts(&self, from: Run) -> Result<Vec<(Run, u64)>> {
+        let sql = format!("SELECT run, count(*) FROM records WHERE run >= {from} GROUP BY run");
+        self.all(&sql, |it| Ok((it.get(0)?, it.get(1)?)))
     }
 
     /// The runs in which any came, in order.

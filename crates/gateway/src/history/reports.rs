@@ -73,7 +73,7 @@ impl History {
         reports: &[Report],
     ) -> Result<Vec<Answer>> {
         let mut answers = Vec::new();
-        self.write(|| {
+        self.write_from(|| {
             for report in reports {
                 let (station, sql) = (
                     report.station,
@@ -110,7 +110,7 @@ impl History {
                 "INSERT OR IGNORE INTO windows VALUES (?, ?, ?, ?)",
                 params![run, camp, Timestamp::now().as_millisecond(), packed],
             )
-            .map(drop)
+            .map(|_| run)
         })?;
         Ok(answers)
     }

@@ -9,6 +9,7 @@ use quiet_mesh_client::{Run, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::database::History;
+use super::known::Known;
 use super::moment::Moment;
 use super::timeline::{Decided, Period, Timeline};
 use crate::loss::LASTS;
@@ -37,6 +38,7 @@ pub struct Day {
     pub total: Option<u64>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Departure {
     /// The first of the results in a row that left the rover out.
     pub since: Moment,
@@ -62,8 +64,16 @@ pub(crate) struct Finds {
 }
 
 impl Summary {
+    #[cfg(test)]
     pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
-        let timeline = Timeline::load(history, zone)?;
+        let mut known = Known::default();
+        known.catch_up(history, history.edition()?)?;
+        Self::of(&known, history, zone)
+    }
+
+    /// What is `known` must be of this `history`.
+    pub fn of(known: &Known, history: &History, zone: &TimeZone) -> Result<Self> {
+        let timeline = known.timeline(history, zone)?;
         let days = timeline.spans(Period::Day, [None; 2], false).into_iter();
         let days = days.map(|it| Day {
             day: it.end.day,
@@ -77,9 +87,9 @@ impl Summary {
         Ok(Summary {
             gaps: gaps.map(|it| it.0).collect(),
             days: days.collect(),
-            departures: departures(&timeline.attendances()),
+            departures: departures(&Vec::from_iter(timeline.attendances())),
             finds: finds(history, &timeline)?,
-            records: history.record_count()?,
+            records: known.records(),
             timeline,
         })
     }
@@ -94,12 +104,16 @@ fn departures(runs: &[&Decided]) -> BTreeMap<StationId, Departure> {
             .map(|census| census.count + it.excluded.len() as u64)
     };
     let gap = runs.iter().rfind(|it| !it.is_linked);
-    let departure = |&station: &StationId| {
-        let before = runs.iter().rposition(|it| !it.excludes(station));
-        let since = runs[before.map_or(0, |it| it + 1)];
+    // One pass back through the runs serves all, since a rover may have been gone for a whole season.
+    let (mut gone, mut departures) = (last.excluded.to_vec(), BTreeMap::new());
+    for (place, &since) in runs.iter().enumerate().rev() {
+        let before = place.checked_sub(1).map(|it| runs[it]);
+        let left = lacking(&gone, before.map_or(&[], |it| &it.excluded));
+        if left.is_empty() {
+            continue;
+        }
         // A run does not exclude a rover that has yet to be added.
-        let before =
-            (before.map(|it| runs[it])).filter(|it| since.is_linked && rovers(it) >= rovers(since));
+        let before = before.filter(|it| since.is_linked && rovers(it) >= rovers(since));
         let went_too = |relay: &StationId| {
             last.relays_down.contains(relay)
                 && before.is_some_and(|it| !it.relays_down.contains(relay))
@@ -108,15 +122,28 @@ fn departures(runs: &[&Decided]) -> BTreeMap<StationId, Departure> {
             since: since.moment,
             last_counted: before.map(|it| it.moment),
             gap_before: (gap.map(|it| it.moment.run)).filter(|&it| it > since.moment.run),
-            others: (since.excluded.iter())
-                .filter(|&&id| id != station && before.is_some_and(|it| !it.excludes(id)))
-                .count(),
+            others: before.map_or(0, |it| {
+                lacking(&since.excluded, &it.excluded)
+                    .len()
+                    .saturating_sub(1)
+            }),
             rovers: rovers(since).unwrap_or(0) as usize,
             relays: since.relays_down.iter().copied().filter(went_too).collect(),
         };
-        (station, departure)
+        gone = lacking(&gone, &left);
+        departures.extend(left.into_iter().map(|it| (it, departure.clone())));
+    }
+    departures
+}
+
+/// Those of the `ids` that the `others` lack. Both are in order.
+fn lacking(ids: &[StationId], others: &[StationId]) -> Vec<StationId> {
+    let mut others = others.iter().peekable();
+    let mut is_lacking = |id: &StationId| {
+        while others.next_if(|it| *it < id).is_some() {}
+        others.peek() != Some(&id)
     };
-    last.excluded.iter().map(departure).collect()
+    ids.iter().copied().filter(|it| is_lacking(it)).collect()
 }
 
 /// A day on which a season begins has a span of each.

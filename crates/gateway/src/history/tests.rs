@@ -7,7 +7,7 @@ use quiet_mesh_client::{RunReport, Timestamp};
 use quiet_mesh_core::reports::{self, Link};
 use serde_json::{Value, from_value, json};
 
-use super::{Backlog, History, Period, Timeline};
+use super::{Backlog, History, Known, NO_RUN, Period, Summary, Timeline};
 use crate::console::Console;
 
 const BROKER: &str = "broker";
@@ -224,7 +224,10 @@ fn a_reader_and_a_writer_that_have_stopped_hold_up_neither() -> Result<()> {
         .execute_batch("BEGIN; SELECT * FROM notes")?;
     writer.put("a", 1, [0, 1])?;
     writer.database.execute_batch("BEGIN EXCLUSIVE")?;
-    assert_eq!(History::glance(&disk.path("history"))?.record_count()?, 1);
+    assert_eq!(
+        History::glance(&disk.path("history"))?.record_counts(0)?,
+        [(1, 1)]
+    );
     Ok(())
 }
 
@@ -311,5 +314,61 @@ fn no_backup_on_the_history_s_own_disk_lets_rovers_forget() -> Result<()> {
         .caveat
         .is_none();
     assert_eq!(history.backed_up()?, is_elsewhere.then_some(7));
+    Ok(())
+}
+
+#[test]
+fn a_reader_reads_only_the_runs_that_have_changed_and_knows_what_a_new_one_would() -> Result<()> {
+    let disk = Disk::new();
+    let (history, other) = (disk.history("history")?, disk.history("other")?);
+    let add = |run: u64, status: &str| {
+        let result = (status == "committed").then(|| json!({"count": 1, "sum": run}));
+        let excluded = result.as_ref().map(|_| [run % 3]);
+        let report = json!({"station": 0, "run": run, "status": status, "started_at": NOON, "excluded": excluded, "result": result});
+        history.write_from(|| {
+            history.add_report(&from_value(report)?)?;
+            history.rows(run).map(|()| run)
+        })
+    };
+    let mut known = Known::default();
+    let mut look = || {
+        let history = disk.history("history")?;
+        let from = known.catch_up(&history, history.edition()?)?;
+        let kept = Summary::of(&known, &history, &TimeZone::UTC)?;
+        let [kept, new] = [kept, Summary::load(&history, &TimeZone::UTC)?].map(|it| {
+            let (runs, window) = (&it.timeline, it.timeline.moment(20));
+            format!("{:?}", (&runs.decided, &runs.undecided, window, it.records))
+        });
+        assert_eq!(kept, new);
+        anyhow::Ok(from)
+    };
+    for run in 1..10 {
+        add(run, if run == 4 { "aborted" } else { "committed" })?;
+    }
+    assert_eq!(look()?, 0);
+    fs::copy(disk.path("history"), disk.path("copy"))?;
+    add(10, "committed")?;
+    assert_eq!(look()?, 10);
+    // An old run turns out to have committed, and a window comes before its run's report.
+    add(4, "committed")?;
+    history.add_window(0, 20, &[])?;
+    assert_eq!(look()?, 4);
+    add(20, "committed")?;
+    assert_eq!(look()?, 20);
+    history.write_from(|| Ok(NO_RUN))?;
+    assert_eq!(look()?, NO_RUN);
+
+    other.commit(15, NOON, 15, json!([]))?;
+    other.put("a", 1, [0, 1])?;
+    other.restore(&disk.path("history"), disk.0.path())?;
+    add(21, "committed")?;
+    assert_eq!(look()?, 0);
+    for run in 22..122 {
+        add(run, "committed")?;
+    }
+    assert_eq!(look()?, 0, "it has missed more writes than the trail has");
+    drop(history);
+    fs::copy(disk.path("copy"), disk.path("history"))?;
+    assert_eq!(look()?, 0, "the file has been put back");
     Ok(())
 }

@@ -1,14 +1,13 @@
 //! The history's runs in order, each with its time, its day and its season.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use anyhow::Result;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use quiet_mesh_client::{AbortReport, Run, RunReport, StationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::database::History;
 use super::dating::misdated;
 use super::moment::Moment;
 
@@ -29,16 +28,16 @@ impl Census {
 }
 
 /// A run that has a result.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Decided {
     pub moment: Moment,
     pub day: Option<Date>,
     /// It is not known if the gateway has had no rows from around the season's start or its end.
     pub season: Option<u32>,
     pub census: Option<Census>,
-    pub excluded: Vec<StationId>,
+    pub excluded: Arc<[StationId]>,
     pub has_rows: bool,
-    pub(crate) relays_down: Vec<StationId>,
+    pub(crate) relays_down: Arc<[StationId]>,
     follows: Option<Run>,
     /// Whether every result between it and the last run with members is known.
     pub(crate) is_linked: bool,
@@ -47,7 +46,7 @@ pub struct Decided {
 }
 
 impl Decided {
-    fn of(report: &RunReport) -> Option<Self> {
+    pub(super) fn of(report: &RunReport) -> Option<Self> {
         let (excluded, result) = report.decision()?;
         Some(Decided {
             moment: Moment::of(report),
@@ -56,9 +55,11 @@ impl Decided {
             census: Census::deserialize(result)
                 .ok()
                 .filter(|it| it.sum.is_some()),
-            excluded: excluded.to_vec(),
+            excluded: excluded.into(),
             has_rows: false,
-            relays_down: Vec::deserialize(&result["relays_down"]).unwrap_or_default(),
+            relays_down: Vec::deserialize(&result["relays_down"])
+                .unwrap_or_default()
+                .into(),
             follows: (result.get("follows")).map_or(report.run.checked_sub(1), |it| it.as_u64()),
             is_linked: false,
             is_season_presumed: false,
@@ -68,10 +69,6 @@ impl Decided {
     /// A run with none has a sum of 0, which says nothing of the tallies.
     pub(crate) fn has_members(&self) -> bool {
         self.census.is_none_or(|it| it.count > 0)
-    }
-
-    pub(crate) fn excludes(&self, station: StationId) -> bool {
-        self.excluded.binary_search(&station).is_ok()
     }
 }
 
@@ -107,11 +104,13 @@ impl Span<'_> {
     }
 }
 
+/// A run with no result here, and why it aborted if the station said.
+pub(crate) type Undecided = (Moment, Option<Arc<AbortReport>>);
+
 #[derive(Default)]
 pub struct Timeline {
     pub(crate) decided: Vec<Decided>,
-    /// The runs with no result here, and why each aborted if the station said.
-    pub(crate) undecided: Vec<(Moment, Option<Box<AbortReport>>)>,
+    pub(crate) undecided: Vec<Undecided>,
     seasons: Vec<(u32, Run, Run)>,
     untimed_windows: BTreeMap<Run, Timestamp>,
     /// The runs whose times a wrong clock has given.
@@ -121,18 +120,19 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// Days are those of a `zone`.
-    pub fn load(history: &History, zone: &TimeZone) -> Result<Self> {
-        let mut timeline = Timeline::default();
-        for run in history
-            .reports(|it| Decided::of(&it).ok_or((Moment::of(&it), it.abort.map(Box::new))))?
-        {
-            match run {
-                Ok(decided) => timeline.decided.push(decided),
-                Err(undecided) => timeline.undecided.push(undecided),
-            }
-        }
-        let (seasons, with_rows) = (history.seasons()?, history.runs_with_rows()?);
+    /// Gives each of the `decided` runs its time, its day and its season, which follow from the other runs.
+    pub(super) fn of(
+        (decided, undecided): (Vec<Decided>, Vec<Undecided>),
+        untimed_windows: BTreeMap<Run, Timestamp>,
+        seasons: Vec<(u32, Run, Run)>,
+        zone: &TimeZone,
+    ) -> Self {
+        let mut timeline = Timeline {
+            decided,
+            undecided,
+            untimed_windows,
+            ..Timeline::default()
+        };
         timeline.drop_wrong_times(zone);
         let last_rows = seasons.last().map(|it| it.2);
         let totals = timeline.decided.iter().filter(|it| it.has_members());
@@ -153,15 +153,13 @@ impl Timeline {
             it.day = it.moment.at.map(|at| zone.to_datetime(at).date());
             it.season = season_of(&seasons, timeline.unknown_from, run);
             it.is_season_presumed = Some(run) > last_rows;
-            it.has_rows = with_rows.binary_search(&run).is_ok();
             it.is_linked = is_linked && it.follows <= before;
             (before, is_linked) = (Some(run), it.has_members() || it.is_linked);
         }
-        Ok(Timeline {
+        Timeline {
             seasons,
-            untimed_windows: history.untimed_windows()?,
             ..timeline
-        })
+        }
     }
 
     fn drop_wrong_times(&mut self, zone: &TimeZone) {
@@ -205,10 +203,15 @@ impl Timeline {
     }
 
     /// The results that say who is missing. Up to 0.14.0, a season's first left out every rover.
-    pub(crate) fn attendances(&self) -> Vec<&Decided> {
-        let mut season = Some(0);
-        let mut goes_on = |it: &Decided| std::mem::replace(&mut season, it.season) == it.season;
-        Vec::from_iter((self.decided.iter()).filter(|it| goes_on(it) || it.has_members()))
+    pub(crate) fn attendances(&self) -> impl DoubleEndedIterator<Item = &Decided> {
+        let season_before = |place: usize| {
+            place
+                .checked_sub(1)
+                .map_or(Some(0), |it| self.decided[it].season)
+        };
+        let all = self.decided.iter().enumerate();
+        all.filter(move |(place, it)| season_before(*place) == it.season || it.has_members())
+            .map(|it| it.1)
     }
 
     pub fn moment(&self, run: Run) -> Moment {
