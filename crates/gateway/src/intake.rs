@@ -174,9 +174,9 @@ impl Batch {
     /// Whether a reading's date names the last open one of its field, which no station's date could. None with none.
     fn is_after_last_reading(&self, request: &Request, requests: &Requests) -> Option<bool> {
         let field = request.reading()?;
-        (requests.lock().values().chain(&self.new))
-            .rfind(|it| it.reading() == Some(field))
-            .map(|it| request.envelope.after.contains(&it.digest()))
+        let (open, mut new) = (requests.lock(), self.new.iter());
+        let last = (new.rfind(|it| it.reading() == Some(field))).or(open.last_reading(field))?;
+        Some(request.envelope.after.contains(&last.digest()))
     }
 
     fn push(&mut self, request: Request) {

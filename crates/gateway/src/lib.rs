@@ -18,6 +18,7 @@ mod loss;
 mod message;
 mod metrics;
 mod old_keys;
+mod open_requests;
 mod options;
 mod peer;
 mod recorder;

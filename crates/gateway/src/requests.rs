@@ -14,6 +14,7 @@ use quiet_mesh_core::Receipt;
 use serde_json::{Value, json};
 
 use crate::clock::Reading;
+use crate::open_requests::{OpenRequests, Sampler, Set};
 use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::view::Part;
@@ -38,8 +39,8 @@ const TAKEN: &str = "taken";
 
 pub(crate) struct Requests {
     store: Arc<Store>,
-    /// By place. The store has the same, under `open/`.
-    open: Mutex<BTreeMap<u64, Request>>,
+    /// The store has the same, under `open/`.
+    open: Mutex<OpenRequests>,
     taken: AtomicU64,
 }
 
@@ -61,9 +62,12 @@ fn lane(request: &Request) -> Kind {
 
 /// The places of the totals that two greater ones of their season and revision follow, with no other input
 /// between. The second is kept in case the greatest is refused.
-fn superseded_totals(open: &BTreeMap<u64, Request>) -> Vec<u64> {
+fn superseded_totals(open: &OpenRequests) -> Vec<u64> {
+    let Some(first) = open.places(Set::UnderWay(Kind::Total)).first() else {
+        return Vec::new();
+    };
     let (mut greatest, mut places) = (BTreeMap::<_, [u32; 2]>::new(), Vec::new());
-    for request in open.values().rev().filter(|it| !it.is_over) {
+    for (_, request) in open.range(first..).rev().filter(|it| !it.1.is_over) {
         if let Some(total) = request.total() {
             let two = greatest
                 .entry((total.field.as_deref(), total.season, total.revision))
@@ -104,7 +108,7 @@ impl Requests {
             if request.is_unsent() && !request.is_over {
                 requests.recall_refusal(&fleet, &mut request)?;
             }
-            requests.lock().insert(request.place, request);
+            requests.lock().insert(request);
         }
         requests.save(&mut changed)?;
         Ok(requests)
@@ -122,17 +126,15 @@ impl Requests {
 
     /// The [digest](Request::digest) of each field's last reading, if the station has yet to take that.
     pub fn waiting_readings(&self) -> Vec<String> {
-        let (open, mut fields) = (self.lock(), BTreeSet::new());
-        let last =
-            (open.values().rev()).filter(|it| it.reading().is_some_and(|it| fields.insert(it)));
-        let waiting = last.filter(|it| it.is_unsent() && !it.is_over);
+        let open = self.lock();
+        let waiting = (open.last_readings()).filter(|it| it.is_unsent() && !it.is_over);
         waiting
             .take(WAITING_READINGS)
             .map(Request::digest)
             .collect()
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Request>> {
+    pub fn lock(&self) -> MutexGuard<'_, OpenRequests> {
         self.open.lock().expect("a panic ends the gateway")
     }
 
@@ -169,10 +171,10 @@ impl Requests {
         }
         let taken = self.taken() + new.len() as u64;
         let mut changes = Vec::from_iter(new.iter().map(|it| (name("open", it), json!(it))));
-        open.extend(new.into_iter().map(|it| (it.place, it)));
+        new.into_iter().for_each(|it| open.insert(it));
         for place in superseded_totals(&open) {
             changes.extend(
-                open.remove(&place)
+                open.remove(place)
                     .map(|it| (name("open", &it), Value::Null)),
             );
         }
@@ -186,7 +188,7 @@ impl Requests {
     /// The broker has the last answers of the requests in these `places`.
     pub fn close(&self, places: &[u64]) -> Result<()> {
         let mut open = self.lock();
-        let closed = places.iter().filter_map(|place| open.remove(place));
+        let closed = places.iter().filter_map(|&place| open.remove(place));
         self.store.change(closed.flat_map(|it| {
             assert!(it.is_over);
             [
@@ -198,8 +200,7 @@ impl Requests {
 
     /// With no broker, nobody is owed the last answer of an order. The console finds it among the closed ones.
     fn close_orders(&self) -> Result<()> {
-        let is_done = |it: &&Request| it.kind == Kind::Order && it.is_over;
-        let done = Vec::from_iter(self.lock().values().filter(is_done).map(|it| it.place));
+        let done = Vec::from_iter(self.lock().places(Set::Over(Kind::Order)).clone());
         if !done.is_empty() {
             self.close(&done)?;
         }
@@ -215,7 +216,7 @@ impl Requests {
         });
         if !changed.is_empty() {
             (self.store).change(changed.iter().map(|it| (name("open", it), json!(it))))?;
-            open.extend(changed.drain(..).map(|it| (it.place, it)));
+            changed.drain(..).for_each(|it| open.insert(it));
         }
         Ok(())
     }
@@ -234,37 +235,61 @@ impl Requests {
     /// Whether it is a lost reading, and so is a later one of its field. The station may be unable to put
     /// those in order, and then keeps the first that it gets.
     fn yields(&self, request: &Request) -> bool {
-        let is_rival =
-            |it: &Request| it.reading() == request.reading() && it.is_lost() && !it.is_over;
-        request.reading().is_some()
-            && request.is_lost()
-            && self
-                .lock()
-                .range(request.place + 1..)
-                .any(|it| is_rival(it.1))
+        let has_rival = |field| {
+            (self.lock().readings_after(field, request.place)).any(|it| it.is_lost() && !it.is_over)
+        };
+        request.is_lost() && request.reading().is_some_and(has_rival)
     }
 
-    /// Takes one step with each request, or only with the queued ones. Returns whether any has moved,
-    /// and why one could not.
+    /// The places of those that are not over.
+    fn under_way(&self) -> BTreeSet<u64> {
+        let open = self.lock();
+        let places = Kind::ALL.map(|kind| open.places(Set::UnderWay(kind)));
+        places.into_iter().flatten().copied().collect()
+    }
+
+    /// The same as [`Self::advance`] for the queued requests and a `sample`. Also returns whether any of that has changed.
+    fn advance_with_sample(
+        &self,
+        gateway: &Gateway,
+        status: &Status,
+        sample: BTreeSet<u64>,
+    ) -> Result<((bool, Option<String>), bool)> {
+        let open = self.lock();
+        let queued = open.places(Set::Queued);
+        let before = Vec::from_iter(
+            sample
+                .difference(queued)
+                .flat_map(|it| open.get(it).cloned()),
+        );
+        let due = queued | &sample;
+        drop(open);
+        let progress = self.advance(gateway, status, due)?;
+        let open = self.lock();
+        Ok((
+            progress,
+            before.iter().any(|it| open.get(&it.place) != Some(it)),
+        ))
+    }
+
+    /// Takes one step with each request that is `due`. Returns whether any has moved, and why one could not.
     ///
     /// A reading has a write of its own before it is sent, so that any later sending has its date.
     fn advance(
         &self,
         gateway: &Gateway,
         status: &Status,
-        asks: bool,
+        due: BTreeSet<u64>,
     ) -> Result<(bool, Option<String>)> {
-        let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
-        let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
         let (mut has_moved, mut first_sent, mut has_waited) = (false, None, Vec::new());
         // The queues of orders that the station has no room in, and the places of the orders that wait for it.
         let (mut full, mut passed) = (BTreeSet::new(), Vec::new());
         for place in due {
             // A total makes way for greater ones.
-            let Some((was_unsent, kind, is_late)) = self.lock().get(&place).map(|it| {
+            let Some((was_unsent, kind, is_late, queue)) = self.lock().get(&place).map(|it| {
                 let is_late = it.is_unsent() && it.is_late_correction(status);
-                (it.is_unsent(), lane(it), is_late)
+                (it.is_unsent(), lane(it), is_late, it.queue())
             }) else {
                 continue;
             };
@@ -276,13 +301,13 @@ impl Requests {
             if must_wait && !is_late {
                 continue;
             }
-            let Some(mut request) = self.lock().get(&place).cloned() else {
-                continue;
-            };
-            if was_unsent && request.queue().is_some_and(|it| full.contains(&it)) {
+            if was_unsent && queue.is_some_and(|it| full.contains(&it)) {
                 passed.push(place);
                 continue;
             }
+            let Some(mut request) = self.lock().get(&place).cloned() else {
+                continue;
+            };
             let mut saved = request.clone();
             // What covers it may be counted before its turn comes.
             if is_late {
@@ -392,28 +417,39 @@ impl Requests {
 /// Sends the open requests to the station in their order, and follows them.
 ///
 /// It asks after each one as soon as the station's state changes. A receipt then has all that the
-/// station would forget with its disk, and a loss is told as such, and not as `unknown`.
+/// station would forget with its disk, and a loss is told as such, and not as `unknown`. In between it asks
+/// after a sample, and after all if that has news.
 pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
     let (mut asked_in, mut ask_at) = (None, Instant::now());
+    let (requests, mut sampler) = (&gateway.requests, Sampler::default());
     loop {
         let (mut has_moved, mut trouble) = (false, None);
-        let has_requests = gateway.requests.lock().values().any(|it| !it.is_over);
+        let has_requests =
+            (Kind::ALL.iter()).any(|&it| !requests.lock().places(Set::UnderWay(it)).is_empty());
         let now = gateway.dates().latest().map(Receipt::since);
         let status = (has_requests || gateway.keys.is_behind(now)).then(|| gateway.status());
         // With nothing to send, a station that is off holds nothing up.
         if let Some(it) = status.filter(|it| has_requests || it.is_ok()).transpose()? {
-            gateway.requests.compare_keys(gateway, &it)?;
+            requests.compare_keys(gateway, &it)?;
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
             let began = Instant::now();
-            let asks = asked_in != state || began > ask_at;
-            (has_moved, trouble) = gateway.requests.advance(gateway, &it, asks)?;
-            if asks {
+            if asked_in != state {
+                (has_moved, trouble) = requests.advance(gateway, &it, requests.under_way())?;
                 // Thousands of open inputs must not keep a rover busy until its next run.
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
+            } else {
+                let mut sample = BTreeSet::new();
+                if began > ask_at {
+                    (sample, ask_at) = (sampler.draw(&requests.lock()), began + ASK_AGAIN);
+                }
+                let (progress, has_news) = requests.advance_with_sample(gateway, &it, sample)?;
+                (has_moved, trouble) = progress;
+                // So a lost request is not sent again ahead of an earlier one that is lost too.
+                asked_in.take_if(|_| has_news);
             }
         }
         if !gateway.has_broker {
-            gateway.requests.close_orders()?;
+            requests.close_orders()?;
         }
         gateway.view().report(Part::Delivery, trouble);
         if !has_moved {

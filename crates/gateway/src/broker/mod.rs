@@ -62,6 +62,8 @@ struct Session<'a> {
     /// What this connection has said of each topic of state, and of each open request.
     said: HashMap<String, Value>,
     answered: HashMap<u64, (Value, bool)>,
+    /// The edition of the open requests of which it has said all.
+    answered_in: Option<u64>,
     /// The topics on which the broker has since had something else, and when any was last said again.
     overwritten: HashSet<String>,
     said_again_at: Option<Instant>,
@@ -133,6 +135,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         has_displaced: false,
         said: HashMap::new(),
         answered: HashMap::new(),
+        answered_in: None,
         overwritten: HashSet::new(),
         said_again_at: None,
         view_edition: None,
@@ -166,7 +169,12 @@ impl Session<'_> {
     fn publish_from_store(&mut self) -> Result<()> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
-        (self.said, self.answered, self.records.done) = Default::default();
+        (
+            self.said,
+            self.answered,
+            self.answered_in,
+            self.records.done,
+        ) = Default::default();
         self.dating.is_due = true;
         self.greet()?;
         self.gateway.ask_the_time()?;

@@ -17,7 +17,8 @@ use serde_json::{Value, json};
 
 use super::Session;
 use crate::archive;
-use crate::request::Request;
+use crate::open_requests::Set;
+use crate::request::{Kind, Request};
 use crate::view::Part;
 use crate::wire::Message;
 
@@ -96,9 +97,17 @@ impl Session<'_> {
                 .get(&it.place)
                 .is_none_or(|told| !it.was_told(told))
         };
+        // Only the answer of one that is over changes with the time alone.
+        let over = Kind::ALL.map(|kind| open.places(Set::Over(kind)));
+        if self.answered_in == Some(open.edition())
+            && !over.into_iter().flatten().any(|it| is_new(&&open[it]))
+        {
+            return Ok(false);
+        }
         let news = open.values().filter(is_new);
         let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
         self.answered.retain(|place, _| open.contains_key(place));
+        self.answered_in = news.is_empty().then(|| open.edition());
         drop(open);
         let is_behind = news.len() == BATCH;
         // A reading that is sent after this answer must be dated after it.

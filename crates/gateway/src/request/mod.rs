@@ -35,13 +35,17 @@ const UNDATED: &str = "undated";
 /// Such an answer is final only after this, so that a sender that repeats until then does mend it.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(12);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Kind {
     Input,
     Order,
     /// It comes as an input, and needs neither a key nor a date.
     Total,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 3] = [Kind::Input, Kind::Order, Kind::Total];
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
