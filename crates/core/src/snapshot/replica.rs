@@ -212,7 +212,8 @@ impl Replica {
             let room = len.saturating_sub(HEAD_GROWTH * usize::from(adds));
             let mut bytes = draft.to_bytes(&self.sealed);
             // Salts must not take the room of the orders for good.
-            let enclosed = super::len_of(&(&draft.enclosures, &draft.enclosures.bundles));
+            let sent = draft.enclosures.as_sent(&self.sealed);
+            let enclosed = super::len_of(&(&*sent, &sent.bundles));
             let is_crowded = bytes.len() > table_room + enclosed + draft.enclosures.bundles.len();
             if is_crowded && cut.salts > 0 {
                 cut.salts = cut.salts * 3 / 4;

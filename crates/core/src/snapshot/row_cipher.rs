@@ -292,14 +292,11 @@ impl RowCipher {
         })
     }
 
-    /// Those at the end of a proposal.
-    pub fn bundles_of(&self, bytes: &[u8]) -> Option<Vec<Enclosed>> {
-        Some(
-            SealedProposal::from_bytes(&self.fleet, bytes)?
-                .enclosures
-                .bundles
-                .clone(),
-        )
+    /// The bundles at the end of a proposal, and the run of its first step.
+    pub fn enclosed_in(&self, bytes: &[u8]) -> Option<(Vec<Enclosed>, Option<Run>)> {
+        let enclosures = &SealedProposal::from_bytes(&self.fleet, bytes)?.enclosures;
+        let first_step = enclosures.steps.first().map(|it| it.page.run);
+        Some((enclosures.bundles.clone(), first_step))
     }
 
     /// The rows that a step has written still have their memos. They come with whether all have passed their checks.

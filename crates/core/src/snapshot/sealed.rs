@@ -1,12 +1,16 @@
 //! The forms in which entries and proposals cross a fence. Rovers go by aliases in them, and no length
 //! depends on a value.
 
+mod folding;
+
+use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use self::folding::{fold, pack_numbers, unfold, unpack_numbers};
 use super::enclosed::{Enclosed, Role};
 use super::entry::{Standing, has_values};
 use super::grid::Grid;
@@ -94,6 +98,15 @@ impl Step {
 }
 
 impl Enclosures {
+    /// With no state of its own, a fleet can forget its steps, and a microcontroller has no room for many.
+    pub fn as_sent(&self, fleet: &Fleet) -> Cow<'_, Enclosures> {
+        let mut it = Cow::Borrowed(self);
+        if fleet.class().state_bytes > 0 && self.steps.len() > 1 {
+            it.to_mut().steps = fold(&self.steps);
+        }
+        it
+    }
+
     /// Takes a state in place of the steps up to the one that left it, if that is among them.
     pub fn take_state(&mut self, bytes: &[u8]) {
         if let Ok((page, state)) = postcard::take_from_bytes::<Page>(bytes)
@@ -150,22 +163,17 @@ impl Standing {
             let lag = (entry.committed).map_or(0, |it| (run - it).min(1 << 30) as u32);
             numbers[usize::from(*alias)] = 1 + (lag << 1 | u32::from(entry.claim.is_none()));
         }
-        written(3 + column::max_len(numbers.len()), |bits| {
-            bits.put(numbers.len() as u64, StationId::BITS);
-            column::write_ranked(bits, &numbers);
-        })
+        pack_numbers(&numbers)
     }
 
     pub fn unpack(run: Run, bytes: &[u8]) -> Option<impl Iterator<Item = (StationId, Standing)>> {
-        let bits = &mut BitReader::new(bytes);
-        let len = bits.take(StationId::BITS).ok()? as usize;
         let standing = move |(alias, number): (StationId, u32)| {
             let number = Run::from(number.checked_sub(1)?);
             let committed = run.checked_sub(number >> 1).filter(|&it| it < run);
             let (commits, is_owner) = (super::count(committed) as u32, number & 1 == 1);
             Some((alias, Standing { commits, is_owner }))
         };
-        let numbers = (0..).zip(column::read_ranked(bits, len).ok()?);
+        let numbers = (0..).zip(unpack_numbers(&mut BitReader::new(bytes)).ok()?);
         Some(numbers.filter_map(standing))
     }
 }
@@ -256,7 +264,8 @@ impl SealedProposal {
             .unwrap_or(0)
             .wrapping_add(1);
         let shape: Shape = (ranges(ids.iter().copied()), grid.columns(), top);
-        let more = (self.follows, &self.relays_down, &self.enclosures, shape);
+        let enclosures = self.enclosures.as_sent(sealed);
+        let more = (self.follows, &self.relays_down, &*enclosures, shape);
         let columns = written(grid.columns() * (1 + column::max_len(ids.len())), |bits| {
             for column in 0..grid.columns() {
                 let numbers = numbers(column).map(|it| aged(column, top, it));
@@ -303,6 +312,7 @@ impl SealedProposal {
             }
         }
         snapshot.rows = Rows(grid.into());
+        enclosures.steps = unfold(enclosures.steps).ok()?;
         enclosures.bundles = Enclosed::read(&rest[rest.len() - bits.remaining() / 8..]);
         Some(SealedProposal {
             snapshot,

@@ -1018,12 +1018,16 @@ fn known_issue_another_large_shift_gets_the_result_that_the_first_has_missed() {
 
 /// Each step waits for its rover's next turn, since only that can hand its state in.
 #[test]
-#[should_panic(expected = "it is left out")]
-fn known_issue_rovers_that_wake_in_turn_are_counted_with_a_state() {
-    let table = &mut Table::new(100, &["census", "sites"], 0);
-    for run in 0..300 {
-        let excluded = table.try_play(|id| id == run % 100).0.excluded;
-        assert!(run < 100 || excluded.len() == 99, "it is left out");
+fn rovers_that_wake_in_turn_are_counted_with_a_state() {
+    for (rovers, shift) in [(100, 1), (120, 3), (240, 12)] {
+        let table = &mut Table::new(rovers, &["census", "sites"], 0);
+        let shifts = (rovers / shift) as StationId;
+        for run in 0..3 * shifts {
+            let (decision, is_plain) = table.try_play(|id| id % shifts == run % shifts);
+            let count = &decision.result["count"];
+            assert!(run < shifts || *count == shift, "{count} in run {run}");
+            assert!(is_plain, "{rovers} rovers, run {run}");
+        }
     }
 }
 

@@ -31,6 +31,21 @@ fn inviting(invitations: &[(StationId, Place, f64)], place: Place) -> Vec<Statio
     near.map(|it| it.0).collect()
 }
 
+/// West of the fence's end.
+pub fn place_with_one_cell(scenario: &Scenario) -> Place {
+    let all = invitations(scenario, &[]);
+    let mut place = (all
+        .iter()
+        .map(|it| it.1)
+        .min_by(|a, b| a.x_m.total_cmp(&b.x_m)))
+    .unwrap();
+    while inviting(&all, place).len() > 1 {
+        place.x_m -= 20.0;
+    }
+    assert_eq!(inviting(&all, place).len(), 1);
+    place
+}
+
 /// The places on the floor that the fewest cells serve, each out of range of the others.
 fn worst_spots(scenario: &Scenario) -> Vec<Place> {
     let invitations = invitations(scenario, &[]);

@@ -12,6 +12,7 @@ use quiet_mesh_sim::{Block, Probe, Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
+use crate::crowds::place_with_one_cell;
 use crate::fence::{canyon, decision, play_until, relays};
 use crate::fleets::{delivered, fate, order, resolve, restart_all, rovers};
 use crate::roots::{impair, served};
@@ -142,6 +143,18 @@ fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_c
             "camps of {camp}"
         );
     }
+}
+
+/// Its one cell needs two runs for each state, and the proposal has room for the rows of only five.
+#[test]
+fn a_lone_camp_with_one_cell_hands_in_a_long_state_and_stays_counted() {
+    let mut scenario = canyon(120, 1_500.0, 1);
+    scenario.class.max_degree = 24;
+    let (rovers, place) = (scenario.rovers(), place_with_one_cell(&scenario));
+    (rovers.iter()).for_each(|&id| scenario.stations[usize::from(id)].place = place);
+    let (mut sim, (camp, away)) = (fleet(&mut scenario, bulk(6_000, 0)), rovers.split_at(24));
+    away.iter().for_each(|&id| sim.crash(id));
+    assert_eq!([(); 50].map(|()| members(&mut sim, camp)), [24; 50]);
 }
 
 /// Whether a camp of 24 commits again once one rover has left and 16 have lost their stores.

@@ -63,6 +63,10 @@ const URGENT_LEN: usize = 130;
 /// Enough for what travels of a theft, even as a fleet's first change.
 const THEFT_LEN: usize = 950;
 
+/// A state that takes two runs, or by ill luck three, leaves the rows of four waiting in the proposal. That has room
+/// for one row of each rover, and so for these if a crowd is no more than one in so many.
+const CAMPS_THAT_SHARE_A_STATE: usize = 5;
+
 /// The pieces of a short state, such as the receipts of a few orders.
 pub(crate) const SHORT_STATE: usize = 3;
 
@@ -87,6 +91,8 @@ pub(crate) struct Budget {
     pub replica: usize,
     /// Whether a long state has time beside an announcement.
     pub has_time_for_state: bool,
+    /// While no more rovers than this are on, a state may take several runs to arrive.
+    pub few_rovers: usize,
     /// The frames that hold every rover's row.
     pub(super) frames: usize,
     /// The slots of each block, and those of the gather in which rows go first.
@@ -269,10 +275,22 @@ impl Sizing {
         let urgent = usize::from(load.has_time_for_urgent)
             * URGENT_ORDERS.min(load.rovers)
             * pieces(URGENT_LEN);
-        let turns = (turns(bundle + state) + announcing * beside_state as f64).max(announcing);
+        // Every rover holds the state, and sums from different cells add up. So the two cells that most places have
+        // bring it in one run, and one cell in two.
+        let shares_state =
+            has_time_for_state && load.rovers >= CAMPS_THAT_SHARE_A_STATE * self.reservations;
+        let (turns, of_one_cell) = match shares_state {
+            true => (
+                (turns(bundle) + 1.2 * state as f64 / 2.0).max(2.0 * announcing),
+                bundle + state.div_ceil(2),
+            ),
+            false => (
+                (turns(bundle + state) + announcing * beside_state as f64).max(announcing),
+                bundle + state + outward.div_ceil(2) * beside_state,
+            ),
+        };
         let turns = (turns * senders as f64).max(0.8 * urgent as f64);
-        let of_one_cell =
-            (bundle + state + outward.div_ceil(2) * beside_state).max(outward.div_ceil(2));
+        let of_one_cell = of_one_cell.max(outward.div_ceil(2));
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
         let of_one_cell =
             of_one_cell.max(crowd * usize::from(load.is_window || load.row_size == RowSize::Full));
@@ -300,6 +318,7 @@ impl Sizing {
             announced,
             replica,
             has_time_for_state,
+            few_rovers: load.rovers / CAMPS_THAT_SHARE_A_STATE * usize::from(shares_state),
             frames,
             blobs: self.poll_slots(turns),
             rows: self.inward(frames),

@@ -50,6 +50,8 @@ pub(super) struct Member {
     urgent: (u8, Vec<Vec<u8>>),
     /// Whether the acceptors have a newer snapshot. Its state then serves only if no other rover has a later one.
     is_stale: bool,
+    /// The state that it last handed in, after the run that left that, for as long as the proposals lack it.
+    handed_state: Option<(Run, Vec<u8>)>,
     /// The key of the newest snapshot that any rover named in the last run. An older one would take its cells.
     pub newest_named: u64,
     /// The decisions that others have asked for, and those that it offers in this run.
@@ -77,6 +79,7 @@ impl Member {
             bundle: None,
             urgent: Default::default(),
             is_stale: false,
+            handed_state: None,
             newest_named: 0,
             asked: Vec::new(),
             unheard: 0,
@@ -132,10 +135,12 @@ impl Member {
             );
         }
         self.is_stale = key < fence_snapshot;
-        if let Some((run, bytes)) = row_cipher.seal_state(&self.snapshot) {
+        let state = (self.handed_state.take()).or_else(|| row_cipher.seal_state(&self.snapshot));
+        if let Some((run, bytes)) = state {
             // A rover that has taken the last step late may have other bytes than one that took it in its run.
             let key = (run + 1) << u8::BITS | hash(&bytes) & u64::from(u8::MAX);
             blob_buffer.offer(Kind::State.label(key), &bytes);
+            self.handed_state = (self.timetable.budget().few_rovers > 0).then_some((run, bytes));
         }
         if let Some((bid, bytes)) = &self.bundle {
             let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
@@ -148,6 +153,13 @@ impl Member {
         }
         self.first_asked(self.unheard)?;
         self.offer_results(blob_buffer)
+    }
+
+    /// Takes the first run whose state the run's proposal lacks, if it has read one, and its `entrants`. Among few
+    /// it goes on with a state that has not arrived, since one that takes two runs never would if each began a newer.
+    pub fn note_first_step(&mut self, first_step: Option<Run>, entrants: usize) {
+        let waiting = first_step.filter(|_| entrants <= self.timetable.budget().few_rovers);
+        (self.handed_state).take_if(|(run, _)| waiting.is_none_or(|first| *run < first));
     }
 
     /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.

@@ -42,6 +42,8 @@ pub(super) struct Round {
     pub proposal: Option<Arc<Proposal>>,
     /// Those that came with the proposal or the report, at a rover.
     pub bundles: Vec<Enclosed>,
+    /// The first run whose state the proposal lacks, at a rover.
+    pub first_step: Option<Run>,
     /// That of the proposal, once a fixed station has taken that as its snapshot.
     pub sealed_header: Option<Header>,
     pub report: RunReport,
@@ -72,6 +74,7 @@ impl Round {
             preface: None,
             proposal: None,
             bundles: Vec::new(),
+            first_step: None,
             sealed_header: None,
             report: RunReport {
                 stall: Some(Stall::NoWordFromRoot),
@@ -162,7 +165,8 @@ impl Round {
         } else {
             self.sealed_header = relay_state.as_mut().and_then(|it| it.hold(bytes));
             let proposal = row_cipher.and_then(|it| it.open_proposal(bytes));
-            self.bundles = (row_cipher.and_then(|it| it.bundles_of(bytes))).unwrap_or_default();
+            (self.bundles, self.first_step) =
+                (row_cipher.and_then(|it| it.enclosed_in(bytes))).unwrap_or_default();
             let (entries, down) = match &proposal {
                 Some(it) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
                 None => (self.sealed_header.and(relay_state)).map(|it| it.replica.summary()),

@@ -187,6 +187,7 @@ impl Carrier for Fenced {
         self.last_preface = round.preface.unwrap_or_default();
         if let Some(member) = &mut self.member {
             member.newest_named = self.last_preface.newest_named;
+            member.note_first_step(round.first_step, round.progress.entries);
             member.end_run(&self.blob_buffer, &self.last_preface.asks);
         }
         self.announcements.end_run(&self.blob_buffer);
