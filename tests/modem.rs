@@ -10,6 +10,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use common::process::Process;
 use common::{Scratch, printed};
 use quiet_mesh_client::{Client, RadioState, RunStatus, Status, Submission};
 use quiet_mesh_core::{
@@ -230,10 +231,14 @@ struct Field {
 }
 
 impl Field {
-    /// Each rover has the input `1 << id`.
     fn new(dir: Scratch, mesh: Mesh) -> Self {
+        Self::from_run(0, dir, mesh)
+    }
+
+    /// Each rover has the input `1 << id`.
+    fn from_run(run: Run, dir: Scratch, mesh: Mesh) -> Self {
         let (stations, medium) = (mesh.stations.len(), Medium::new(mesh, 0));
-        let (stops, modems, run) = Default::default();
+        let (stops, modems) = Default::default();
         let mut field = Field {
             dir,
             stops,
@@ -246,7 +251,9 @@ impl Field {
             (field.modems).push(Modem::plug_in(&field.dir.join(format!("tty{id}"))));
             // On a busy machine this takes so long that a station would give a silent modem up.
             for modem in &mut field.modems {
-                modem.send(FromModem::Clock(Some(Time::BeforeFirstRun)));
+                let slot = modem.told.as_ref().unwrap().0.slots_per_run;
+                let before = run.checked_sub(1).map(|run| Time::At { run, slot });
+                modem.send(FromModem::Clock(before.or(Some(Time::BeforeFirstRun))));
             }
         }
         for id in 0..STATIONS {
@@ -359,11 +366,11 @@ fn fix(id: usize) -> (f64, f64) {
     (ORIGIN.lat + 0.002 + 0.0003 * id as f64, ORIGIN.lon)
 }
 
-fn provision_fleet(out: &Path, period_s: u64) -> Timing {
+fn provision_fleet(out: &Path, period_s: u64, first_run: Run) -> Timing {
     let mut class = Class::new(STATIONS, 1, STATIONS - 1, STATIONS);
     (class.schedule, class.period_s) = (ScheduleKind::Apertures, period_s);
     let mut roster = Roster::new(class, &[Role::Rover; STATIONS], vec!["census".into()]);
-    roster.origin = Some(ORIGIN);
+    (roster.origin, roster.first_run) = (Some(ORIGIN), first_run);
     let point = |y_m| GroundPoint {
         place: Place { x_m: 0.0, y_m },
         width_m: 100.0,
@@ -382,19 +389,47 @@ fn provision_fleet(out: &Path, period_s: u64) -> Timing {
     Timing::of(&roster.class)
 }
 
-#[test]
-fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plug() {
+fn unfenced_field(first_run: Run) -> Field {
     let dir = Scratch::new();
-    provision_fleet(&dir.join("fleet"), 600);
+    provision_fleet(&dir.join("fleet"), 600, first_run);
     let place = |id| ORIGIN.place(fix(id).0, fix(id).1).unwrap();
     let mesh = Mesh {
         range_m: RANGE_M,
         stations: (0..STATIONS).map(place).collect(),
         ..Mesh::default()
     };
-    let mut field = Field::new(dir, mesh);
+    let mut field = Field::from_run(first_run, dir, mesh);
     (0..STATIONS).for_each(|id| field.modems[id].fix = Some(fix(id)));
     assert_eq!(field.census(4), (15, vec![]));
+    field
+}
+
+#[test]
+fn a_run_on_a_real_radio_is_dated_by_gps_time_and_base_camp_is_told_of_its_wrong_clock() {
+    // Run 3,000,000 starts so many periods after 1980-01-06, less 18 leap seconds.
+    let (first_run, first_second) = (3_000_000, 315_964_782 + 1_800_000_000);
+    let field = unfenced_field(first_run);
+    let report = field.client(0).run(field.run - 1).unwrap();
+    let second = first_second + 600 * (report.run - first_run) as i64;
+    assert_eq!(report.started_at.unwrap().as_second(), second);
+    let status = field.client(0).status().unwrap();
+    let error_s = status.time.unwrap().as_second() - second;
+    assert!(status.clock_error_s.unwrap().abs_diff(error_s) <= LONG.as_secs());
+    let line = "gateway fleet/station-0 --listen 127.0.0.1:0";
+    let _gateway = Process::start(&field.dir, line, "gateway.log");
+    let console = field
+        .dir
+        .join("fleet/station-0/gateway/history.sqlite.console");
+    let has_alarm = |it: String| it.contains("far from GPS time");
+    wait_until(|| std::fs::read_to_string(&console).is_ok_and(has_alarm));
+    field.stop();
+}
+
+#[test]
+fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plug() {
+    let mut field = unfenced_field(0);
+    // These modems count from 0, which is no date.
+    assert_eq!(field.client(0).status().unwrap().clock_error_s, None);
 
     let far_off = (ORIGIN.lat, ORIGIN.lon + 0.1);
     for (bad_fix, alarm) in [(None, "no fix"), (Some(far_off), "beyond the ground")] {
@@ -526,7 +561,7 @@ fn a_rover_that_missed_an_epoch_finds_the_beacon_by_its_sync_word() {
 /// Gives `test` the modem and a client of a station that has seen run 0 end, and that time.
 fn with_one_station(period_s: u64, test: impl FnOnce(&mut Modem, Client, Time)) {
     let dir = Scratch::new();
-    let slot = provision_fleet(&dir.join("fleet"), period_s).slots_per_run;
+    let slot = provision_fleet(&dir.join("fleet"), period_s, 0).slots_per_run;
     let (folder, driver) = station(&dir, 0);
     let stop = start(&folder, driver);
     let (mut modem, now) = (Modem::plug_in(&dir.join("tty0")), Time::At { run: 0, slot });
@@ -573,7 +608,7 @@ fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
 #[test]
 fn readings_that_waited_on_the_line_are_not_taken_for_the_time() {
     let dir = Scratch::new();
-    let slot = provision_fleet(&dir.join("fleet"), 600).slots_per_run;
+    let slot = provision_fleet(&dir.join("fleet"), 600, 0).slots_per_run;
     let (folder, driver) = station(&dir, 0);
     let stop = start(&folder, driver);
     let mut modem = Modem::plug_in(&dir.join("tty0"));

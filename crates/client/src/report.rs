@@ -31,7 +31,8 @@ pub struct RunReport {
     pub run: Run,
     /// How it stands. `Committed` and `Aborted` never change.
     pub status: RunStatus,
-    /// When it started, by the clock of the station's computer, if the station saw it under way.
+    /// When it started, if the station saw it under way. That is by GPS time on a real radio, and else by the clock of
+    /// the station's computer.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub started_at: Option<Timestamp>,
     /// The deadline, if it committed or aborted.

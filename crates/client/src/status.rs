@@ -12,6 +12,9 @@ pub struct Status {
     pub version: String,
     /// The clock of its computer.
     pub time: Option<Timestamp>,
+    /// How far that is ahead of GPS time, once it has seen a run start on a real radio.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_error_s: Option<i64>,
     /// The next run to start, if it has a time lock.
     pub next_run: Option<NextRun>,
     /// Names its fleet through all epochs.

@@ -35,6 +35,9 @@ const RECORDING_S: i64 = 2;
 /// A history that is failing gets the rows of so many runs once it is mended.
 const UNRECORDED_RUNS: usize = 144;
 
+/// A clock that is so far off makes a fresh position look old, or an old one fresh.
+const WRONG_CLOCK_S: i64 = 300;
+
 /// An alarm names so many.
 const NAMED_ROVERS: usize = 12;
 
@@ -166,6 +169,9 @@ impl View {
         let clock = self.summary.timeline.is_clock_behind().then(|| {
             "the clock of base camp's computer is behind the date of earlier runs, so today's samples have no true day: set it".to_owned()
         });
+        let off_gps = self.status.as_ref().is_some_and(is_off_gps).then(|| {
+            "the clock of base camp's computer is far from GPS time. Runs have their true days, but `today` and every age are wrong: set it".to_owned()
+        });
         let reported = |name| {
             self.reports
                 .iter()
@@ -181,7 +187,7 @@ impl View {
         });
         (lasting
             .chain(gaps)
-            .chain(clock)
+            .chain(off_gps.or(clock))
             .chain(backup)
             .chain(self.losses.alarms())
             .chain(self.senders.alarms()))
@@ -294,6 +300,12 @@ impl View {
     }
 }
 
+fn is_off_gps(status: &Status) -> bool {
+    status
+        .clock_error_s
+        .is_some_and(|it| it.abs() > WRONG_CLOCK_S)
+}
+
 /// Keeps the view and the archive up to date, until the station fails.
 pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
     let (station, store) = (&gateway.station.clone().with_timeout(HUNG), &gateway.store);
@@ -315,7 +327,12 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
         }
         let gist = |it: &Status| {
             let epochs = (it.epoch, it.next_epoch.clone());
-            (it.last_run, epochs, it.clock.is_some(), it.alarms.clone())
+            (
+                it.last_run,
+                epochs,
+                (it.clock.is_some(), is_off_gps(it)),
+                it.alarms.clone(),
+            )
         };
         if has_news || gateway.view().status.as_ref().map(gist) != Some(gist(&status)) {
             let (roster, rows) = (station.roster()?, station.rows()?);

@@ -1,4 +1,5 @@
-//! Which runs' times to believe. They are by the clock of base camp's computer, which may have stepped.
+//! Which runs' times to believe. On the stand-in and up to 0.15.0 they are by the clock of base camp's computer, which may
+//! have stepped.
 
 use jiff::civil::Date;
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Moment {
     pub run: Run,
-    /// By the clock of the station's computer. It is not known before the first run that the station saw.
+    /// By GPS time on a real radio, and else by the clock of the station's computer. It is not known before the first run that the station saw.
     pub at: Option<Timestamp>,
     /// Whether the station missed the run, so that the time follows from the runs around it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -19,6 +19,7 @@ use self::backlog::Backlog;
 pub use self::budget::{least_baud, least_turnaround, shortfall};
 use self::gpsd::Gpsd;
 use self::line::{FromModem, ToModem};
+pub use self::seconds::unix_second;
 use crate::{Address, Driver, Fix, Host, LinkState, PublicFleet, Radio};
 
 /// The most that common USB serial chips carry.

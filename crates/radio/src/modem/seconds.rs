@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use gpsd_proto::{Mode, Tpv};
 
+/// No run of this release is earlier: 2026-01-01, in Unix time.
+const EARLIEST: i64 = 1_767_225_600;
+
 /// 1980-01-06, in Unix time.
 const GPS_EPOCH: i64 = 315_964_800;
 
@@ -38,6 +41,11 @@ enum Unfit {
     BetweenSeconds,
     #[error("its date is before 1980")]
     TooEarly,
+}
+
+/// The Unix time of a second of GPS time. None for a date that cannot be true, as of a modem on a bench that counts from 0.
+pub fn unix_second(gps_second: i64) -> Option<i64> {
+    Some(gps_second.checked_add(GPS_EPOCH - i64::from(LEAP_SECONDS))?).filter(|&it| it >= EARLIEST)
 }
 
 /// A latitude and a longitude, and how many metres out the receiver says that they may be.

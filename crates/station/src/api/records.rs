@@ -64,11 +64,11 @@ impl<'a> Records<'a> {
         let Some((outcome, learned)) = abort else {
             return Ok(RunReport::without_outcome(station, run, RunStatus::Pending));
         };
-        let RunNote { started_at, abort } = state.saves.note(run).cloned().unwrap_or_default();
+        let note: RunNote = state.saves.note(run).cloned().unwrap_or_default();
         Ok(RunReport {
             learned,
-            started_at,
-            abort,
+            started_at: note.true_start(),
+            abort: note.abort,
             ..RunReport::of(station, outcome, self.identity.fleet.fields())
         })
     }
@@ -265,7 +265,7 @@ pub(super) fn saved_report(
     if report.status != RunStatus::Committed {
         report.learned = Decision::learned(run, store)?;
     }
-    (report.started_at, report.abort) = (note.started_at, note.abort);
+    (report.started_at, report.abort) = (note.true_start(), note.abort);
     Ok(report)
 }
 

@@ -26,6 +26,7 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
     Status {
         version: VERSION.to_owned(),
         time: Some(Timestamp::now()),
+        clock_error_s: state.clock_error_s(),
         next_run: node
             .time
             .map(|now| next_run(state, now.next_run().next_multiple_of(fleet.rest()))),

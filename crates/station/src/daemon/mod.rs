@@ -158,6 +158,7 @@ impl Daemon {
         );
         state.report(DiskTask::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
+        state.is_on_gps = !driver.is_stand_in();
         let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
         let last_note = store.last_note(0..=last).ok().flatten();
         state.run_start =

@@ -53,7 +53,11 @@ impl State {
             fence_heard: (fleet.fence().zip(report.relays_down))
                 .and_then(|(it, down)| it.heard(&down)),
         });
-        RunNote { started_at, abort }
+        RunNote {
+            started_at,
+            gps_start: self.gps_start(run),
+            abort,
+        }
     }
 }
 

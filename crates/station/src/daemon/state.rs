@@ -5,6 +5,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jiff::Timestamp;
 use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
@@ -61,6 +62,8 @@ pub(crate) struct State {
     pub link: LinkState,
     /// Whether the clock is a virtual one, which keeps no pace.
     pub clock_waits: bool,
+    /// Whether the radio is a real one, whose runs are numbered by GPS time.
+    pub(super) is_on_gps: bool,
     /// The latest run that the station has seen under way.
     pub run_start: Option<RunStart>,
     pub fence: Option<FenceNews>,
@@ -198,6 +201,7 @@ impl State {
             unproven: None,
             link: LinkState::Connecting,
             clock_waits: false,
+            is_on_gps: false,
             run_start: None,
             fence: None,
             saves: Saves::default(),
@@ -287,6 +291,22 @@ impl State {
         let heard = voters.filter(|it| down.binary_search(it).is_err()).count();
         let mute = heard.saturating_sub(report.relays_heard.unwrap_or(heard));
         FenceNews::after(self.fence.as_ref(), report.run, layout, down, mute)
+    }
+
+    /// When `run` started by GPS time, if it is the latest that the station has seen under way on a real radio.
+    pub(super) fn gps_start(&self, run: Run) -> Option<Timestamp> {
+        (self.run_start.filter(|it| self.is_on_gps && it.run == run))?.by_number
+    }
+
+    /// How many seconds the computer's clock is ahead of GPS time.
+    pub fn clock_error_s(&self) -> Option<i64> {
+        let start = self.run_start?;
+        Some(
+            (start
+                .by_present_clock()
+                .duration_since(self.gps_start(start.run)?))
+            .as_secs(),
+        )
     }
 
     fn time_run(&mut self, Reading { time, start, .. }: Reading) {
@@ -481,6 +501,7 @@ impl State {
             announcement_error: _,
             link: _,
             clock_waits: _,
+            is_on_gps: _,
             has_lost_store: _,
             mark_error: _,
             faults: _,

@@ -6,6 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use quiet_mesh_core::{
     Block, ClockProof, ClockStep, MAX_RUN_JUMP, RUNS_OF_PROOF, Run, Slot, Time, Timing,
 };
+use quiet_mesh_radio::modem::unix_second;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::lead::Lead;
@@ -87,6 +88,11 @@ impl Calendar {
         let start = i128::from(run) * i128::from(self.timing.period_ns);
         i128::from(self.shift_ns) + start + i128::from(self.timing.ns_at(slot))
     }
+
+    fn gps_start(&self, run: Run) -> Option<Timestamp> {
+        let since = SignedDuration::from_nanos(self.ns_at(run, 0).try_into().ok()?);
+        Timestamp::new(unix_second(since.as_secs())?, since.subsec_nanos()).ok()
+    }
 }
 
 /// A reading that is believed.
@@ -109,6 +115,8 @@ pub(crate) struct RunStart {
     pub is_timed: bool,
     /// When the computer had booted, by its clock as `at` was taken. Only a step of the clock moves that.
     booted_at: Timestamp,
+    /// The same by its number, if its radio keeps GPS time.
+    pub(super) by_number: Option<Timestamp>,
 }
 
 impl RunStart {
@@ -119,6 +127,7 @@ impl RunStart {
             at,
             is_timed,
             booted_at,
+            by_number: None,
         }
     }
 
@@ -237,7 +246,10 @@ impl Timekeeper {
             timed.unwrap_or(self.calendar.ns_at(run, slot)) - self.calendar.ns_at(run, 0);
         let played = SignedDuration::from_nanos(played_ns.try_into().ok()?);
         let (at, is_timed) = (Timestamp::now().checked_sub(played).ok()?, timed.is_some());
-        Some(RunStart::new(run, at, is_timed))
+        Some(RunStart {
+            by_number: self.calendar.gps_start(run),
+            ..RunStart::new(run, at, is_timed)
+        })
     }
 
     pub fn latest(&self) -> Time {

@@ -16,10 +16,20 @@ pub(super) const NOTES: u8 = 252;
 /// What the station knows of a run besides its outcome.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RunNote {
+    /// By the computer's clock.
     #[serde(rename = "at")]
     pub started_at: Option<Timestamp>,
+    #[serde(rename = "gps", skip_serializing_if = "Option::is_none")]
+    pub gps_start: Option<Timestamp>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub abort: Option<AbortReport>,
+}
+
+impl RunNote {
+    /// When the run started, by the best clock that the station had.
+    pub fn true_start(&self) -> Option<Timestamp> {
+        self.gps_start.or(self.started_at)
+    }
 }
 
 /// What a station saves with a write of the core's.
