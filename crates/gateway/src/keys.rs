@@ -48,8 +48,16 @@ impl Coverage {
 pub(crate) struct Keys {
     store: Arc<Store>,
     coverage: Mutex<Coverage>,
-    /// When the gateway last [tried](Self::note_try) to reach the station.
-    tried_at: Mutex<Instant>,
+    watch: Mutex<Watch>,
+}
+
+/// How closely the gateway has followed its station.
+struct Watch {
+    /// When it last [tried](Keys::note_try) to reach it.
+    tried_at: Instant,
+    /// When it last found that it had been away, or that the log had a gap. A thread can be held up for any time
+    /// with an answer in its hands, so no answer to an earlier question may lift that doubt.
+    doubted_at: Instant,
 }
 
 /// What the station's log has taken since the store last copied its keys.
@@ -59,6 +67,7 @@ pub(crate) struct Listing {
     from: Stamp,
     until: Stamp,
     is_whole: bool,
+    asked_at: Instant,
 }
 
 fn name(digest: &str) -> String {
@@ -89,11 +98,15 @@ impl Keys {
             }
         };
         let coverage = Mutex::new(coverage);
-        let tried_at = Mutex::new(Instant::now());
+        let [tried_at, doubted_at] = [Instant::now(); 2];
+        let watch = Mutex::new(Watch {
+            tried_at,
+            doubted_at,
+        });
         Ok(Keys {
             store,
             coverage,
-            tried_at,
+            watch,
         })
     }
 
@@ -124,15 +137,25 @@ impl Keys {
 
     /// The station has just answered, or failed to.
     pub fn note_try(&self) {
-        let mut tried_at = self.tried_at.lock().expect("a panic ends the gateway");
-        if std::mem::replace(&mut *tried_at, Instant::now()).elapsed() > LAPSE {
-            self.coverage().is_compared = false;
-        }
+        self.look().1.tried_at = Instant::now();
     }
 
-    /// Follows the station's time.
-    pub fn heed(&self, status: &Status) -> Result<()> {
+    /// The coverage, in doubt if the gateway has just been away.
+    fn look(&self) -> (MutexGuard<'_, Coverage>, MutexGuard<'_, Watch>) {
         let mut coverage = self.coverage();
+        let mut watch = self.watch.lock().expect("a panic ends the gateway");
+        if watch.tried_at.elapsed() > LAPSE {
+            (coverage.is_compared, watch.doubted_at) = (false, Instant::now());
+        }
+        (coverage, watch)
+    }
+
+    /// Follows the station's time, by a `status` that was `asked_at` some time.
+    pub fn heed(&self, status: &Status, asked_at: Instant) -> Result<()> {
+        let (mut coverage, watch) = self.look();
+        if asked_at < watch.doubted_at {
+            return Ok(());
+        }
         let known = coverage.known_until;
         // Only in another epoch can other hardware, with a gateway of its own, have had the id.
         if !coverage.has_gap && status.recovering && status.epoch != known.epoch {
@@ -150,7 +173,7 @@ impl Keys {
 
     /// Reads the log's new keys, once in each run. It gives none while the station cannot tell what it has lost.
     pub fn list(&self, station: &Client, status: &Status) -> Result<Option<Listing>> {
-        let coverage = *self.coverage();
+        let (asked_at, coverage) = (Instant::now(), *self.coverage());
         let is_due = |&now: &Stamp| !status.recovering && self.is_behind(Some(now));
         let Some(until) = now_by(status).filter(is_due) else {
             return Ok(None);
@@ -176,15 +199,26 @@ impl Keys {
                     digests,
                     from,
                     until,
-                    is_whole: is_whole || !status.forgot_keys,
+                    // The first status may be from before the loss that the pages show.
+                    is_whole: is_whole
+                        || station
+                            .status()
+                            .is_ok_and(|it| !it.recovering && !it.forgot_keys),
+                    asked_at,
                 }));
             }
         }
     }
 
     pub fn copy(&self, listing: &Listing) -> Result<()> {
-        let mut coverage = self.coverage();
-        coverage.has_gap |= !coverage.is_compared && !listing.is_whole;
+        let (mut coverage, mut watch) = self.look();
+        if listing.asked_at < watch.doubted_at {
+            return Ok(());
+        }
+        if !coverage.is_compared && !listing.is_whole {
+            (coverage.has_gap, watch.doubted_at) = (true, Instant::now());
+        }
+        drop(watch);
         (coverage.is_compared, coverage.copied_until) = (true, listing.until);
         if coverage.is_whole() && listing.until.covers(coverage.known_until) {
             coverage.known_until = listing.until;
@@ -200,14 +234,42 @@ impl Keys {
     /// As after a comparison with a log that has no keys, and `is_whole` or not.
     pub fn compared(store: Arc<Store>, is_whole: bool) -> Self {
         let keys = Keys::open(store).unwrap();
+        keys.copy(&Listing::of_no_keys(is_whole)).unwrap();
+        keys
+    }
+}
+
+#[cfg(test)]
+impl Listing {
+    fn of_no_keys(is_whole: bool) -> Self {
         let (digests, from, until) = Default::default();
-        let listing = Listing {
+        Listing {
             digests,
             from,
             until,
             is_whole,
-        };
+            asked_at: Instant::now(),
+        }
+    }
+}
+
+#[test]
+fn a_listing_from_before_a_pause_lifts_no_doubt() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Arc::new(Store::open(folder.path()).unwrap());
+    for has_tried_since in [false, true] {
+        let (keys, listing) = (
+            Keys::compared(store.clone(), true),
+            Listing::of_no_keys(true),
+        );
+        keys.watch.lock().unwrap().tried_at -= 2 * LAPSE;
+        if has_tried_since {
+            keys.note_try();
+        }
         keys.copy(&listing).unwrap();
-        keys
+        assert!(keys.doubt().is_some());
+        keys.note_try();
+        keys.copy(&Listing::of_no_keys(true)).unwrap();
+        assert!(keys.doubt().is_none());
     }
 }

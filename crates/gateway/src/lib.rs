@@ -34,7 +34,7 @@ mod wire;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -113,21 +113,23 @@ impl Gateway {
 
     /// The station's status. At another station, the store's open inputs would count a second time.
     fn status(&self) -> Result<Status> {
+        let asked_at = Instant::now();
         let status = self.station.clone().with_timeout(HUNG).status();
         self.keys.note_try();
         self.dates().is_current &= status.is_ok();
-        self.heed(status?)
+        self.heed(status?, asked_at)
     }
 
     /// Brings [`Self::dates`] up to date, unless the station is slow to answer.
     fn ask_the_time(&self) -> Result<()> {
+        let asked_at = Instant::now();
         let status = self.station.clone().with_timeout(GLANCE).status();
         self.keys.note_try();
         self.dates().is_current &= status.is_ok();
-        status.map_or(Ok(()), |it| self.heed(it).map(drop))
+        status.map_or(Ok(()), |it| self.heed(it, asked_at).map(drop))
     }
 
-    fn heed(&self, status: Status) -> Result<Status> {
+    fn heed(&self, status: Status, asked_at: Instant) -> Result<Status> {
         ensure!(
             status.role != Role::Relay,
             Fatal("this station is a relay, which knows no results: name a rover's folder".into())
@@ -143,7 +145,7 @@ impl Gateway {
                 ))
             ),
         }
-        self.keys.heed(&status)?;
+        self.keys.heed(&status, asked_at)?;
         self.dates().note(&status, &self.store)?;
         Reading::of(&status).inspect(|&it| *self.reading() = Some(it));
         Ok(status)
