@@ -16,7 +16,7 @@ An earlier entry says that [no design can tell](bugs/submit-forgot-its-keys.md#w
 | Refuse all of them for a day after any gap | Right, but a rover that only had totals, or an image that missed nothing, loses a day too |
 | **The same, for the inputs that the row can have** | Chosen |
 
-## The design
+## The first design
 
 At a gap the log works out how much of each tally it has no keys for. The row's [makeup](totals-beside-additions.md#the-design) makes that a bound: with additions alone, no forgotten one is greater than the row less the log's own last row. A store that is put back beside a new log brings its keys, and so its tally counts as known.
 
@@ -32,22 +32,43 @@ A client may date a key only if its notes have outlived the log. They have if th
 - **Such a client may note the key as it sends it.** An independent test repeated it after a second loss, and the note passed for the first sending's. Where the loss is evident, the note is now of a kind that vouches for nothing. We first had it say "at any time", and a sound correction then ended `unknown`.
 - **The guard can end with the row's season.** Seeds 1541 and 1915 of the model carried an undated repeat into the next, since the gap was found only there.
 
+## The second design: know of the loss, and keep the keys
+
+The first design had two faults that 0.15.0 lacked. It acknowledged a key between the loss and the next commit, and then dropped it. And it refused every new key for a day unless the client's notes had a sending from the lapse. One play in three of the fenced fault test met the first. Its client was then made to date its keys, which mended the test and not the station.
+
+We asked what a station would need to be right both ways. Take two histories in which the disk is lost with its notes. In one, 100 was counted under key A, and in the other under key B. A then comes with no date. It must count in the second and not in the first, so something that outlives the disk must differ. To tell n keys from new ones, with one mistake in a hundred, takes about 7 n bits.
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter in the row's idle bits: 6 of the makeup's byte, and the top 16 of a small tally | It costs no air. With two bits a key it refuses 1% of new keys after one key, 13% after 5, 36% after 10 and 87% after 30. It would pass every case that we have, and help no rover that is in use. Worked out, not built |
+| A count of corrections in the row | It widens every entry, and helps only a backup that lacks no correction |
+| Refuse such a key after every restart, until the next commit | Right for images too. But a rover that wakes out of reach would take no plain input all day |
+| Take keys that are further on than the log's last write for the sign of a backup | Built first. It misses a backup in an epoch's first run, and fires after two restarts in one run |
+| **Record each write's run outside the log, and refuse while a loss is known** | Chosen. Alone, it took the set-up from `backup-outranks-a-new-log-after-a-wrong-clock`, which needs a new key taken after a wipe |
+| With that, a digest of which keys the log had | Built, and replaced. It helps only a backup that lacks no key |
+| **With that, a list of every key's digest** | Chosen |
+
+The list is no third copy of the log. It has 16 bytes a key and is never synced, since it only ever lets the station say more. It outlives what an operator does to a damaged log, which is to put back a backup or move the files away, and it can be carried to a spare. It does not outlive the disk.
+
+A client's notes now also copy the checksums of the station's keys, once in each run in which they are used. So notes that were begun again, or put back, know which keys they lack. A sender by MQTT cannot list keys. Its notes vouch for nothing for a day, if they began after the gateway's first request.
+
 ## What it costs
 
-- For a day after a lost log, a bare HTTP client must add a date to a new key.
-- A bare repeat counts twice if it comes over a day after the loss, or in a later season.
-- An undated input that a rover takes between the loss and its next commit can end `unknown`, though it was new.
+- One write with no sync for each save of a rover, and a second if the save has a key.
+- One request to the station for each run in which a client sends a key, and 9 bytes of notes for each key of the station's.
+- From the loss of a whole disk to the next commit, a key with no date is `busy`. For a day after, it needs a date.
 - Readings are not guarded at the station, since none can count twice. A bare repeat of an old one sets the field back, as one with no key does.
-- Notes that are lost by themselves and begun again pass for whole at a later loss of the log. Only a copy of the station's keys, as the gateway keeps, would show that.
-- Notes with no sending from the lapse cannot vouch, though they are whole.
-- One more line in the notes, and one sync, for each run in which a key is sent.
+
+## What stays
+
+Each of these is the pair of histories above, so each needs the keys to leave the disk.
+
+| After | What happens | The other choice |
+|---|---|---|
+| The loss of a whole disk, or a spare with none of the old one's files | A sender with no notes from before must vouch for each new key, for a day | A repeat counts twice |
+| The same, a day or a season later | A repeat with no date counts twice | No such sender is ever served again |
+| An image of a whole disk | A key with no date from before the next commit is dropped, listed and `unknown` | Every restart refuses such keys |
 
 ## Tests
 
-`crates/search/tests/ledger/undated.rs`, `a_key_that_every_file_has_lost_counts_once` and `notes_that_have_outlived_a_log_vouch_for_a_new_key`.
-
-## The fault test met that cost
-
-One play in three of the fenced fault test broke promise 3. A rover had an old disk put back, and its client asked for the status in the tenth of a second before the clock came. With no date to give, it sent its key bare. The rover took it, found the gap at its next commit, and dropped it as `unknown`. Release 0.15.0 would have counted it.
-
-The test's client now waits for a date there, as the cluster's load already did. That mends the client and not the station, so no fault test on real processes sends a bare key after a loss, and the cost above stands.
+`crates/search/tests/ledger/undated.rs`, and in the station's `fates.rs`, `a_list_that_has_outlived_the_log_…`, `a_rover_that_knows_of_a_loss_…` and those on notes. The fault test sends every key with no date, and loses the list with half of its logs.

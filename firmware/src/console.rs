@@ -108,7 +108,7 @@ impl<F: Nor> Rover<F> {
                 Event::Answer { ticket, answer } if ticket == own => {
                     return match answer {
                         Err(Refusal::Busy) => Err(BUSY.into()),
-                        Err(Refusal::Undated) => {
+                        Err(Refusal::Undated | Refusal::AwaitsRow) => {
                             let date = self.node.resend().and_then(|it| it.date);
                             Ok(json!({ "error": UNDATED, "date": date }))
                         }

@@ -74,6 +74,10 @@ impl<F: Nor> Rover<F> {
             catalog,
             random,
         };
+        // It cannot tell whether its id is new.
+        if rover.fleet.joined(rover.identity.id) > 0 {
+            rover.node.follow_other_hardware();
+        }
         rover.resume_proof();
         (rover.changes).await_epoch(rover.is_marked_awaited());
         rover.hold_pending()?;

@@ -24,7 +24,7 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import Line, Note, first_sending, last_seen, note_sending
+from .notes import Knowledge, Line, Note, first_sending, last_seen, note_sending
 
 Json = dict[str, Any]
 _VERDICTS = ("superseded", "underflow", "overflow")
@@ -252,12 +252,12 @@ class Station(Sender):
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
         note = partial(Note, self.state, status["fleet"], status["station"])
         unsure: list[Json] = []
+        known = Knowledge.PARTIAL
         if call.must_note:
             with suppress(*_NOTE_ERRORS):
-                now = {"epoch": status["epoch"], "run": status["next_run"]["run"]}
-                is_whole = note_sending(note("", "sent/"), now, status.get("lapse"))
+                known = note_sending(note, status, body["key"], self._keys)
                 unsure = note(body["key"], "unsure/").read()
-                call.is_new |= is_whole and not unsure
+                call.is_new |= known == Knowledge.WHOLE and not unsure
         if unsure and _needs_date(body):
             resend["date"] = body["date"] = unsure[0]["date"]
         if _needs_date(body):
@@ -271,6 +271,7 @@ class Station(Sender):
         # This sending must not pass for the first, if the station may have lost that.
         earlier = {} if is_sure else {"unanswered": 0, "epoch": 0}
         has_lost = status.get("forgot_keys") or status.get("lapse", {"after": 0})["after"] is None
+        has_lost = has_lost or known == Knowledge.SENT_BY_ANOTHER
         if call.must_note and not is_sure and (has_lost or unsure) and "replaces" not in body:
             with suppress(*_NOTE_ERRORS):
                 note(body["key"], "unsure/").append(resend, only_after=0)
@@ -304,6 +305,17 @@ class Station(Sender):
         if self.on_saved:
             self.on_saved(ack)
         return str(ack["receipt"])
+
+    def _keys(self, target: str) -> Json:
+        """A page of the station's keys. A failure must not pass for one of the notes."""
+        try:
+            return self.call(target)
+        except OSError as error:
+            raise http.client.HTTPException(error) from error
+        except Refused as refusal:
+            if refusal.error != "not-found":
+                raise
+            return {}
 
     def _status(self, call: _Call) -> Json:
         """A correction that this cannot date at once is of the season that was last seen."""

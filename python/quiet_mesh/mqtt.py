@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from paho.mqtt.client import Client, MQTTMessage
 
 from . import _NOTE_ERRORS, Json, Refused, Sender
-from .notes import Note, first_sending, note_sending
+from .notes import Note, first_sending, note_mqtt_sending
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
@@ -115,7 +115,12 @@ class _Call:
             resend = {it: news["resend"][it] for it in _RESEND if it in news["resend"]}
             ages = [(str(date), float(age)) for date, age in news.get("dates", [])]
             date = _Date(
-                _seen(news), resend, ages, news.get("needs_dates") is True, news.get("lapse")
+                _seen(news),
+                resend,
+                ages,
+                news.get("needs_dates") is True,
+                news.get("lapse"),
+                int(news.get("taken", 0)),
             )
             self._news.put(("old date" if is_retained or news.get("stale") else "date", date))
         elif name == "fate":
@@ -211,7 +216,7 @@ class _Call:
         try:
             now = {"epoch": date.resend["epoch"], "run": date.resend["unanswered"]}
             dates = Note(self.to.state, fleet, self.to.station, "", "sent/")
-            is_new |= note_sending(dates, now, date.lapse)
+            is_new |= note_mqtt_sending(dates, now, date.lapse, date.taken)
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
         # Notes that were lost with the log have no date to give, so the gateway decides.
@@ -278,6 +283,7 @@ class _Date(NamedTuple):
     ages: list[tuple[str, float]]
     is_needed: bool
     lapse: Json | None
+    taken: int
 
 
 def _seen(news: Json) -> Json:
@@ -298,8 +304,10 @@ class _Wait:
             "at": time.time(),
             "seen": last or next(reversed(call._read("", "seen/")), None),
         }
+        noted: list[Json] = []
         with suppress(*_NOTE_ERRORS):
-            began = next(iter(call._note("", "began/").append(began, only_after=0)), began)
+            noted = call._note("", "began/").append(began, only_after=0)
+        began, self._is_first_call = next(iter(noted), began), not noted
         self._began_at: float = began["at"]
         self._called_at = time.monotonic(), time.time()
         self._earlier: list[Json] = [began["seen"]] if began["seen"] else []
@@ -314,7 +322,10 @@ class _Wait:
                 run = int(text.partition(".")[0])
                 self._earlier.append({"fleet": date.seen["fleet"], "run": run, "date": text})
         # Of one run's dates, only the last has seen every total before the call.
-        if waited <= RESEND_SECONDS:
+        # An earlier call got no answer, so nothing says that this date's run had come by then.
+        runs = {(it["fleet"], it["run"]) for it in self._earlier}
+        has_come = self._is_first_call or (date.seen["fleet"], date.seen["run"]) in runs
+        if has_come and waited <= RESEND_SECONDS:
             self._earlier.append(date.seen)
 
     def date(self, fleet: str) -> str:

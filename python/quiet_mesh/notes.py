@@ -7,14 +7,18 @@ import fcntl
 import json
 import os
 import sqlite3
+import time
 import zlib
+from collections.abc import Callable
 from contextlib import closing, suppress
+from enum import Enum, auto
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 # What a sending knew, or None once the station has refused every earlier one.
 Line = dict[str, Any] | None
+_DAY_S = 86_400
 
 
 class Note:
@@ -62,6 +66,9 @@ class Note:
                     _sync(folder)
         return earlier
 
+    def check_writable(self) -> None:
+        self.append(None, only_after=-1)
+
     def _read_database(self) -> list[Line]:
         """The note of a client up to 0.10.0, which has only a run."""
         path = self._folder / "keys.sqlite"
@@ -88,17 +95,68 @@ def first_sending(lines: list[Line]) -> dict[str, Any]:
     return first
 
 
-def note_sending(sent: Note, now: dict[str, int], lapse: dict[str, Any] | None) -> bool:
-    """Notes that a key is sent `now`. Returns whether the notes have outlived the station's `lapse`.
+class Knowledge(Enum):
+    """What the notes know of a key's earlier sendings."""
 
-    Only then do they have every key of theirs that the station has lost.
+    # They have each that the station may have lost.
+    WHOLE = auto()
+    # The station may have lost one that they lack.
+    PARTIAL = auto()
+    # They lack one that the station had. It came from another client, or before they were lost or put back.
+    SENT_BY_ANOTHER = auto()
+
+
+def note_sending(
+    note: Callable[..., Note], status: dict[str, Any], key: str, call: Callable[[str], Any]
+) -> Knowledge:
+    """Notes that `key` is sent now, and once in a run, which keys the station has had from anyone."""
+    run, lapse = status["next_run"]["run"], status.get("lapse")
+    visits = (sent := note("", "sent/")).read()
+    date = {"epoch": status["epoch"], "run": run}
+    listings = [it for it in visits if it["run"] <= run and "keys" in it]
+    last = listings[-1] if listings else {}
+    is_whole = not lapse or any(_is_within(it, lapse) for it in visits)
+    # Notes that lack lost keys must not seem to have them all after a second loss.
+    if not date.items() <= last.items() and (is_whole or not status.get("forgot_keys")):
+        visits.append(date | {"keys": _checksums_since(last.get("run", 0), call)})
+        sent.append(visits[-1])
+    checksum = f"{zlib.crc32(key.encode(errors='replace')):08x}"
+    if any(checksum in it.get("keys", "") for it in visits) and not note(key).read():
+        return Knowledge.SENT_BY_ANOTHER
+    return Knowledge.WHOLE if is_whole else Knowledge.PARTIAL
+
+
+def note_mqtt_sending(
+    sent: Note, date: dict[str, int], lapse: dict[str, Any] | None, taken: int
+) -> bool:
+    """Notes that a key is sent on this `date`, to a gateway that has `taken` so many requests.
+
+    Returns whether the notes have every key of theirs that the station has lost. A gateway lists no keys, so
+    notes that began after its first may have been begun again. They vouch for none until those are a day old.
     """
-    if (dates := sent.read())[-1:] != [now]:
-        sent.append(now)
-    if not lapse:
-        return True
+    visits = sent.read()
+    is_whole = not lapse or any(_is_within(it, lapse) for it in visits)
+    # Notes that lack lost keys must not seem to have them all after a second loss.
+    if not is_whole:
+        sent.check_writable()
+    elif not date.items() <= (visits or [{}])[-1].items():
+        sent.append(date | ({"unsure_until": time.time() + _DAY_S} if taken and not visits else {}))
+    if not lapse or not is_whole:
+        return is_whole
+    is_log_as_old = lapse["after"] is not None and lapse["after"] >= visits[0]["run"]
+    return bool(is_log_as_old or time.time() > visits[0].get("unsure_until", 0))
+
+
+def _is_within(date: dict[str, int], lapse: dict[str, Any]) -> bool:
     after, until = -1 if lapse["after"] is None else lapse["after"], lapse["until"]
-    return any(after < it["run"] <= until["run"] and it["epoch"] <= until["epoch"] for it in dates)
+    return bool(after < date["run"] <= until["run"] and date["epoch"] <= until["epoch"])
+
+
+def _checksums_since(run: int, call: Callable[[str], Any]) -> str:
+    pages = [call(f"/v1/keys?run={run}")]
+    while (before := pages[-1].get("before")) is not None:
+        pages.append(call(f"/v1/keys?run={run}&before={before}"))
+    return "".join(f" {it}" for page in pages for it in page.get("checksums", []))
 
 
 class LastSeen(NamedTuple):

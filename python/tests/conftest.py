@@ -85,11 +85,12 @@ class Camp:
             self.processes[name].kill()
             self.processes.pop(name).wait()
 
-    def wipe_rover_0(self) -> None:
+    def wipe_rover_0(self, kept: tuple[str, ...] = ()) -> None:
         self.kill("0")
         shutil.rmtree("fleet/station-0/state")
         for it in filter(Path.is_file, Path("fleet/station-0/identity").iterdir()):
-            it.unlink()
+            if it.name not in kept:
+                it.unlink()
 
     def run(self, line: str, program: str = PROGRAM, code: int | None = 0) -> str:
         command = [program, *line.split()]

@@ -76,7 +76,9 @@ def test_a_backup_repeats_no_input_and_retains_no_old_run(camp: Camp, crew: Subs
     camp.await_page(url, "state was lost or put back")
 
 
-def queue_and_lose_log(camp: Camp, crew: Subscriber, sender: str | None) -> tuple[object, int]:
+def queue_and_lose_log(
+    camp: Camp, crew: Subscriber, sender: str | None, kept: tuple[str, ...] = ()
+) -> tuple[object, int]:
     """The last word of a stopped gateway's input, which another `sender` may send, and the sum."""
     camp.kill("0")
     send(crew, "a", "queued", add=5)
@@ -90,7 +92,7 @@ def queue_and_lose_log(camp: Camp, crew: Subscriber, sender: str | None) -> tupl
     elif sender == "submit":
         camp.run(f"submit {ROVER} --add 5 --key a")
     camp.play(3)
-    camp.wipe_rover_0()
+    camp.wipe_rover_0(kept)
     camp.stations(0)
     crew = camp.subscribe()
     camp.gateway()
@@ -102,6 +104,14 @@ def test_a_queued_input_that_another_has_sent_counts_once_after_a_lost_log(
     camp: Camp, crew: Subscriber, sender: str
 ) -> None:
     assert queue_and_lose_log(camp, crew, sender) == ("unknown", 5)
+
+
+@pytest.mark.parametrize("sender", [None, "a copy", "submit"])
+def test_the_list_of_keys_tells_whether_a_queue_was_sent(
+    camp: Camp, crew: Subscriber, sender: str | None
+) -> None:
+    fate = "unknown" if sender else "counted"
+    assert queue_and_lose_log(camp, crew, sender, ("key-list", "log-trace")) == (fate, 5)
 
 
 @known_issue

@@ -61,6 +61,15 @@ def crew(camp: Camp) -> Subscriber:
     return connect(camp)
 
 
+def test_notes_that_were_begun_again_vouch_for_no_earlier_key(camp: Camp, crew: Subscriber) -> None:
+    assert last_word(camp, lambda it: it.add(5, key="old")) == "counted"
+    shutil.rmtree("quiet-mesh")
+    assert last_word(camp, lambda it: it.add(1, key="new")) == "counted"
+    lose_everything(camp)
+    assert last_word(camp, lambda it: it.add(5, key="old")) != "counted"
+    assert camp.play(2)["sum"] == 6
+
+
 @pytest.mark.parametrize("first", ["mqtt", "submit"])
 def test_a_key_counts_once_though_only_its_sender_knows_it(
     camp: Camp, crew: Subscriber, first: str
@@ -111,8 +120,10 @@ def test_an_order_that_was_told_withdrawn_is_not_sent_again(camp: Camp, crew: Su
 
 @pytest.mark.parametrize("away", ["gateway", "broker"])
 def test_a_correction_that_waited_stays_in_its_season(
-    camp: Camp, crew: Subscriber, away: str
+    camp: Camp, crew: Subscriber, away: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # So it does however short the wait is.
+    monkeypatch.setattr("quiet_mesh.mqtt.RESEND_SECONDS", 1000)
     assert last_word(camp, lambda it: it.add(40, key="typo")) == "counted"
     camp.new_season(camp.last_run + 3)
     line = camp.subscribe()

@@ -57,6 +57,24 @@ def test_with_no_notes_submit_sends_a_key_only_to_a_log_that_has_all(
     assert camp.play()["sum"] == 15
 
 
+def test_notes_that_were_begun_again_vouch_for_no_earlier_key(camp: Camp, notes: Path) -> None:
+    def add(amount: int, key: str) -> None:
+        with suppress(TimeoutError):
+            Station(ROVER, timeout=0).add(amount, key=key)
+
+    camp.play()
+    add(5, "old")
+    camp.play()
+    shutil.rmtree(notes)
+    add(1, "new")
+    camp.play()
+    camp.recover_from_a_lost_log()
+    with pytest.raises(Refused, match="cannot tell"):
+        add(5, "old")
+    add(2, "newer")
+    assert camp.play(2)["sum"] == 8
+
+
 def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) -> None:
     def order(key: str) -> str:
         try:

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Resend, Run, Stamp, StationId, Time, Tracked};
 use serde::de::DeserializeOwned;
 
-use crate::notes::{self, Note, first_sending};
+use crate::notes::{self, Knowledge, Note, first_sending};
 use crate::{
     Battery, Delivery, Error, FenceReport, LastSeen, MAX_WAIT_S, Pending, Problem, RosterEntry,
     Rows, RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
@@ -183,8 +183,9 @@ impl Client {
         let unsure = (folder.filter(|_| delivery.submission().add.is_some()))
             .map(|it| Note::under("unsure/", it, status, delivery.key()));
         let earlier = unsure.as_ref().and_then(|it| it.read::<Resend>().pop());
-        let is_whole = folder.is_some_and(|it| matches!(notes::note_sending(it, status), Ok(true)));
-        delivery.noting.is_sure |= is_whole && earlier.is_none();
+        let known = folder.map(|it| notes::note_sending(self, it, status, delivery.key()));
+        let known = known.transpose()?.unwrap_or(Knowledge::Partial);
+        delivery.noting.is_sure |= known == Knowledge::Whole && earlier.is_none();
         let earlier_date =
             (earlier.clone().and_then(|it| it.date)).filter(|_| delivery.needs_date());
         let (mut resend, wait) = (
@@ -195,8 +196,10 @@ impl Client {
             resend.date.clone_from(&wait);
         }
         if let Some(note) = unsure.filter(|_| !delivery.noting.is_sure) {
-            // A later process must not take this sending for the first, if the station has lost any.
-            let has_lost = status.forgot_keys || status.lapse.is_some_and(|it| it.after.is_none());
+            // A later process must not take this sending for the first, if there may have been one before.
+            let has_lost = status.forgot_keys
+                || status.lapse.is_some_and(|it| it.after.is_none())
+                || known == Knowledge::SentByAnother;
             let is_noted = |it| note.append_if(it, |lines| lines == 0).is_ok();
             if earlier.is_some() || has_lost && resend.as_ref().is_some_and(is_noted) {
                 delivery.noting.is_due = false;

@@ -10,6 +10,9 @@ use crate::{Client, Error};
 pub struct KeyPage {
     /// Each one's [digest](Self::digest).
     pub digests: Vec<String>,
+    /// Each one's [checksum](Self::checksum), for a client that has no BLAKE3.
+    #[serde(default)]
+    pub checksums: Vec<String>,
     /// What to ask for the next page with, if there may be one.
     pub before: Option<u64>,
     /// Whether the station has each key that was first sent since then, and that a run may have counted.
@@ -23,6 +26,11 @@ impl KeyPage {
         Self::hex(quiet_mesh_core::TakenKeys::digest(key))
     }
 
+    /// Its CRC-32, in hex.
+    pub fn checksum(key: &str) -> String {
+        format!("{:08x}", crc32fast::hash(key.as_bytes()))
+    }
+
     fn hex(digest: u64) -> String {
         format!("{:016x}", digest.swap_bytes())
     }
@@ -32,6 +40,7 @@ impl From<quiet_mesh_core::TakenKeys> for KeyPage {
     fn from(taken: quiet_mesh_core::TakenKeys) -> Self {
         KeyPage {
             digests: taken.digests.into_iter().map(Self::hex).collect(),
+            checksums: taken.texts.iter().map(|it| Self::checksum(it)).collect(),
             before: taken.before,
             whole: taken.is_whole,
         }
@@ -45,5 +54,22 @@ impl Client {
         let page = before.map_or(String::new(), |it| format!("&before={it}"));
         self.send(&format!("GET /v1/keys?run={run}&epoch={epoch}{page}"))?
             .finish()
+    }
+
+    /// The checksums on all those pages, each after a space.
+    pub(crate) fn checksums_since(&self, since: Stamp) -> Result<String, Error> {
+        let (mut checksums, mut before) = (String::new(), None);
+        loop {
+            let page = match self.keys_since(since, before) {
+                // A station of 0.14.0 or before lists none.
+                Err(Error::Refused(it)) if it.error == "not-found" => return Ok(checksums),
+                page => page?,
+            };
+            checksums.extend(page.checksums.iter().flat_map(|it| [" ", it]));
+            before = page.before;
+            if before.is_none() {
+                return Ok(checksums);
+            }
+        }
     }
 }

@@ -7,8 +7,8 @@
 //! `FLEET/STATION/order/KEY-IN-HEX`, withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`, and a
 //! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
 //!
-//! `FLEET/STATION/sent/` has the epoch and the run of each date on which any key was noted. They show whether
-//! the notes have outlived a log, and so whether a key that they lack is new. If they cannot show that, its
+//! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted. They show whether the notes have
+//! outlived a log, and which keys it had from others. Only then is a key that they lack known to be new. Any other's
 //! sending is noted under `FLEET/STATION/unsure/KEY-IN-HEX`, which dates a correction and vouches for nothing.
 
 use std::fs::{self, File};
@@ -17,15 +17,36 @@ use std::path::{Path, PathBuf};
 
 use quiet_mesh_core::{Receipt, Resend, Stamp, StationId};
 use quiet_mesh_private::{create_private_folder, open_private};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::Status;
+use crate::{Client, Error, KeyPage, Status};
 
 /// The lines of one key at one station.
 pub(crate) struct Note {
     path: PathBuf,
     name: String,
+}
+
+/// The first sending of a run.
+#[derive(Serialize, Deserialize)]
+struct Visit {
+    #[serde(flatten)]
+    date: Stamp,
+    /// The [checksums](KeyPage::checksum) of the keys that the station had taken since the last, from any client.
+    /// A sender by MQTT cannot list them.
+    keys: Option<String>,
+}
+
+/// What the notes know of a key's earlier sendings.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Knowledge {
+    /// They have each that the station may have lost.
+    Whole,
+    /// The station may have lost one that they lack.
+    Partial,
+    /// They lack one that the station had. It came from another client, or before they were lost or put back.
+    SentByAnother,
 }
 
 /// The folder in which the user's programs keep their state.
@@ -35,20 +56,45 @@ pub(crate) fn default_folder() -> Option<PathBuf> {
     Some((named.map(PathBuf::from).or_else(in_home))?.join("quiet-mesh"))
 }
 
-/// Notes that a key is sent now. Returns whether the notes have every key of theirs that the station may have lost.
-pub(crate) fn note_sending(folder: &Path, status: &Status) -> io::Result<bool> {
+/// Notes that `key` is sent now to the station of `client`, which has this `status`.
+pub(crate) fn note_sending(
+    client: &Client,
+    folder: &Path,
+    status: &Status,
+    key: &str,
+) -> Result<Knowledge, Error> {
     let note = Note::under("sent/", folder, status, "");
-    let mut dates = note.read::<Stamp>();
+    let mut visits = note.read::<Visit>();
     // With no clock, a folder that has lost everything takes itself for a new one.
     let Some(run) = status.next_run.as_ref().map(|it| it.run) else {
-        return Ok(false);
+        return Ok(Knowledge::Partial);
     };
-    let epoch = status.epoch;
-    let now = Stamp { epoch, run };
-    if dates.last() != Some(&now) {
-        dates = note.append_if(&now, |_| true)?;
+    let (epoch, mut dates) = (status.epoch, visits.iter().map(|it| it.date));
+    let date = Stamp { epoch, run };
+    let last = (visits
+        .iter()
+        .rfind(|it| it.date.run <= run && it.keys.is_some()))
+    .map(|it| it.date);
+    let mut is_whole = (status.lapse).is_none_or(|lapse| dates.any(|it| lapse.has(it)));
+    // Notes that lack lost keys must not seem to have them all after a second loss.
+    if last != Some(date) && (is_whole || !status.forgot_keys) {
+        let keys = Some(client.checksums_since(last.unwrap_or_default())?);
+        let visit = Visit { date, keys };
+        is_whole &= note.append_if(&visit, |_| true).is_ok();
+        visits.push(visit);
     }
-    Ok((status.lapse).is_none_or(|lapse| dates.iter().any(|&it| lapse.has(it))))
+    let checksum = KeyPage::checksum(key);
+    let was_taken = (visits.iter().flat_map(|it| &it.keys)).any(|it| it.contains(&checksum));
+    let is_unnoted = || {
+        Note::of(folder, status, key)
+            .read::<Option<Resend>>()
+            .is_empty()
+    };
+    Ok(match is_whole {
+        _ if was_taken && is_unnoted() => Knowledge::SentByAnother,
+        true => Knowledge::Whole,
+        false => Knowledge::Partial,
+    })
 }
 
 /// The earliest sending in `lines` that the station may have taken, and whether it was noted first.

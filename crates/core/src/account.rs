@@ -102,8 +102,11 @@ impl Account {
         log: Box<(Keeper, Head, Lineage)>,
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
-        let (keeper, mut head, mut lineage) = *log;
+        let (mut keeper, mut head, mut lineage) = *log;
         let is_shelved = store.get(Record::Snapshot)?.is_some();
+        if has_run && !is_shelved && lineage.saved_at.is_none() {
+            keeper.log.note_loss(None);
+        }
         // A backup beside a log that began after a wipe may have the only copy of the last commit.
         let is_saved = head.has_snapshot || is_shelved;
         let snapshot = snapshot_record::load_snapshot(&fleet, is_saved, store)?;

@@ -6,6 +6,7 @@ pub use crate::snapshot::rows::{Name, RowSalt};
 pub use crate::storage::lineage::{Head, Lineage};
 pub use crate::storage::log::forgotten::Forgotten;
 pub use crate::storage::log::key::Key;
+pub use crate::storage::log::loss::{Listed, ListedKey, Loss, Trace};
 pub use crate::storage::log::makeup::Makeup;
 pub use crate::storage::log::passed_over::list_passed_over;
 pub use crate::storage::log::records::{Given, Logged, Session, State};

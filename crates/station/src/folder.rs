@@ -82,7 +82,8 @@ impl Folder {
     }
 
     fn remove_own_files(&self) -> io::Result<()> {
-        let mut files = self.taken_keys().into_iter().chain([self.log()]);
+        let keys = [self.taken_keys(), self.traces()].into_iter().flatten();
+        let mut files = keys.chain([self.log()]);
         files.try_for_each(|file| remove_if_present(&file))
     }
 
@@ -223,12 +224,12 @@ impl Folder {
 
     /// Writes that in place, which a full disk allows, and with no sync, for which an outcome would wait.
     pub(crate) fn keep_link_estimates(&self, copy: &[u8]) -> io::Result<()> {
-        let file = open_private(
-            &self.link_estimates(),
-            File::options().write(true).create(true),
-        )?;
-        file.write_all_at(copy, 0)?;
-        file.set_len(copy.len() as u64)
+        overwrite(&self.link_estimates(), copy)
+    }
+
+    /// What a rover's log [leaves outside itself](crate::key_list): its last write's trace, and its keys.
+    pub(crate) fn traces(&self) -> [PathBuf; 2] {
+        ["log-trace", "key-list"].map(|name| self.identity().join(name))
     }
 
     /// The files of keys that the converter reads, the older first.
@@ -253,6 +254,12 @@ impl Folder {
     pub(crate) fn never_started(&self) -> PathBuf {
         self.identity().join("never-started")
     }
+}
+
+pub(crate) fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = open_private(path, File::options().write(true).create(true))?;
+    file.write_all_at(bytes, 0)?;
+    file.set_len(bytes.len() as u64)
 }
 
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {

@@ -12,6 +12,7 @@ mod daemon;
 mod first_run;
 mod fleet;
 mod folder;
+mod key_list;
 mod machine;
 mod mark;
 mod medium;

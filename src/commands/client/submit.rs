@@ -294,7 +294,7 @@ fn advise(error: anyhow::Error, standing: &str, delivery: &Delivery) -> anyhow::
         {
             let key = key_option(delivery.key());
             anyhow!(
-                "refused: the station has lost keys within the last day, and this machine's notes cannot show that this one is new. If it is, offer it with {key} --receipt {date}"
+                "refused: the station has lost keys, and this machine's notes cannot show that this one is new. If it is, offer it with {key} --receipt {date}"
             )
         }
         Some(Error::Refused(problem)) if !problem.retry => error.context("refused"),

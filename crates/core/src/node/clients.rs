@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use super::{Event, Node};
 use crate::algorithms::{places, rearranged};
 use crate::storage::log::keeper::Step;
+use crate::storage::log::loss::{ListedKey, Trace};
 use crate::{
     Decision, Fate, Input, Inquiry, Lapse, MAX_FIELDS, Order, OrderFate, OrderId, OrderRefusal,
     Outcome, Receipt, Refusal, Resend, Run, Screened, Sending, Store, StoreError, Time, Write,
@@ -68,7 +69,43 @@ impl Node {
     /// Whether the row may have a key of the last day that the log lacks, so that only a date tells a repeat
     /// from a new one.
     pub fn has_forgotten_keys(&self) -> bool {
-        self.account.saver.keeper.log.forgotten.is_some()
+        self.account.saver.keeper.log.has_forgotten_keys()
+    }
+
+    /// Takes the last [trace](crate::Prepared::trace) that the driver has kept, and the `list` of keys that goes
+    /// with it. Returns the keys that the list may lack. Call it before the first
+    /// [`advance`](Self::advance).
+    pub fn recall_trace(
+        &mut self,
+        trace: Option<Trace>,
+        list: Option<Vec<ListedKey>>,
+        store: &dyn Store,
+    ) -> Result<Vec<ListedKey>, StoreError> {
+        let written = self.account.saved_at().and_then(Time::run);
+        let (saver, mut listed) = (&mut self.account.saver, None);
+        if list.is_none() {
+            saver.keeper.log.forget_list();
+        }
+        match trace {
+            Some(trace) if trace.written > written => match list {
+                Some(keys) => {
+                    saver.keeper.log.note_loss(Some(trace));
+                    saver.step(Step::Recall(keys.into()));
+                }
+                None => saver.keeper.log.note_loss(None),
+            },
+            trace => listed = list.and(trace).and_then(|it| it.written),
+        }
+        saver.keeper.log.keys_after(listed, store)
+    }
+
+    /// Says that earlier hardware has had this rover's id, and so perhaps a log. Call it before the first
+    /// [`advance`](Self::advance).
+    pub fn follow_other_hardware(&mut self) {
+        let log = &mut self.account.saver.keeper.log;
+        if log.followed.is_none() && log.loss.is_none() {
+            log.note_loss(None);
+        }
     }
 
     /// When such a key was sent, or may turn out to have been.

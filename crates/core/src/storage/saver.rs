@@ -12,6 +12,7 @@ use crate::snapshot::decision::PackedDecision;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
+use crate::storage::log::loss::Trace;
 use crate::storage::snapshot_record::{self, Unwritten};
 use crate::storage::store::{Edit, encode};
 use crate::{
@@ -80,6 +81,7 @@ pub struct Prepared {
     pub(crate) write: Result<Write, StoreError>,
     pub(crate) after: After,
     taken_back_from: Option<Run>,
+    run: Option<Run>,
 }
 
 #[derive(Clone)]
@@ -161,6 +163,7 @@ impl Save {
             write: write(),
             after,
             taken_back_from: cargo.taken_back_from,
+            run: self.lineage.saved_at.and_then(Time::run),
         }
     }
 }
@@ -174,6 +177,12 @@ impl Prepared {
     /// Says that the mark in it could not be [kept apart](crate::Node::recall_mark). The station then casts no vote.
     pub fn miss_mark(&mut self) {
         self.after.may_vote = false;
+    }
+
+    /// What a rover's driver keeps outside the log, once this is synced and before it tells the node so.
+    pub fn trace(&self) -> Option<Trace> {
+        let keeper = &self.after.keeper;
+        (keeper.fleet.is_rover(keeper.id)).then(|| keeper.log.trace(self.run))
     }
 
     /// The outcomes in it.
@@ -270,7 +279,8 @@ impl Saver {
             }
             _ => {}
         }
-        self.waiting.is_due |= !matches!(step, Step::Wake { .. } | Step::Adopt(..));
+        self.waiting.is_due |=
+            !matches!(step, Step::Wake { .. } | Step::Adopt(..) | Step::Recall(_));
         self.waiting.steps.push(step);
     }
 

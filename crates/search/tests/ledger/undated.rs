@@ -18,8 +18,9 @@ fn an_undated_key_counts_once_whenever_it_comes_to_a_log_that_has_lost_it() {
         let answer = fleet.offer_as_it_is(sample());
         assert_eq!(fleet.play(3), 105);
         match answer {
-            // It could not tell yet that it had lost anything.
-            Ok(ack) => assert!(runs == 0 && fleet.is_in_doubt(&ack.receipt)),
+            // An image of the whole disk cannot tell yet that it has lost anything.
+            Ok(ack) => assert!(runs == 0 && is_image && fleet.is_in_doubt(&ack.receipt)),
+            Err(refusal) if runs == 0 => assert_eq!(refusal, Refusal::AwaitsRow),
             Err(refusal) => assert_eq!(refusal, Refusal::Undated),
         }
         fleet.offer(by(7).key("new")).unwrap();
@@ -28,11 +29,24 @@ fn an_undated_key_counts_once_whenever_it_comes_to_a_log_that_has_lost_it() {
 }
 
 #[test]
-fn a_repeat_that_came_before_the_loss_was_noticed_does_not_go_on_into_a_new_season() {
+#[should_panic(expected = "it was dropped")]
+fn known_issue_an_image_of_a_whole_disk_counts_a_new_key_that_it_acknowledges() {
     let mut fleet = Fleet::new();
+    let image = fleet.0[X].store.clone();
     fleet.offer_as_it_is(sample()).unwrap();
     fleet.play(1);
-    fleet.wipe(Lost);
+    fleet.put_back(X, &image, Lost);
+    let is_taken = fleet.offer_as_it_is(by(1).key("new")).is_ok();
+    assert_eq!(fleet.play(3), 105 + u64::from(is_taken), "it was dropped");
+}
+
+#[test]
+fn a_repeat_that_came_before_the_loss_was_noticed_does_not_go_on_into_a_new_season() {
+    let mut fleet = Fleet::new();
+    let image = fleet.0[X].store.clone();
+    fleet.offer_as_it_is(sample()).unwrap();
+    fleet.play(1);
+    fleet.put_back(X, &image, Lost);
     fleet.offer_as_it_is(sample()).unwrap();
     fleet.new_season();
     assert_eq!(fleet.play(3), 0);

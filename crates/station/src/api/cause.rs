@@ -89,7 +89,10 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let cause = match refusal {
             Refusal::NoTimeLock | Refusal::UnprovenField => Cause::NoTimeLock,
-            Refusal::Busy | Refusal::AwaitsInput | Refusal::AwaitsSeason(_) => Cause::Busy,
+            Refusal::Busy
+            | Refusal::AwaitsInput
+            | Refusal::AwaitsRow
+            | Refusal::AwaitsSeason(_) => Cause::Busy,
             Refusal::NotSaved => Cause::NotSaved,
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,

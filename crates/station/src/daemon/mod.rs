@@ -47,6 +47,7 @@ use crate::api::Server;
 use crate::binding::Binding;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::{Lock, sync};
+use crate::key_list::KeyList;
 use crate::machine::Machine;
 use crate::mark::MarkFile;
 use crate::{DiskStore, FileVolume, Folder, Volume, first_run};
@@ -78,6 +79,7 @@ pub struct Daemon {
     never_times_out: bool,
     unsaved_binding: Option<Binding>,
     mark: MarkFile,
+    key_list: KeyList,
     _lock: Lock,
 }
 
@@ -124,6 +126,11 @@ impl Daemon {
         mark.begin(&identity, boot, &store, home);
         node.recall_mark(mark.latest().map(|it| Record::Mark.encode(&it)).as_deref());
         node.move_into(home);
+        let key_list = KeyList::open(folder, &mut node, &store);
+        let key_list = key_list.map_err(|error| folder.unusable_store(error))?;
+        if identity.card.roster.has_replaced(identity.id(), 0) {
+            node.follow_other_hardware();
+        }
         if binding.is_copy(folder) {
             node.doubt_open_orders();
         }
@@ -209,6 +216,7 @@ impl Daemon {
             never_times_out: false,
             unsaved_binding,
             mark,
+            key_list,
             _lock: lock,
         })
     }
@@ -248,7 +256,7 @@ impl Daemon {
         erase_stack();
         let (shared, folder) = (&*self.shared, &self.disk.folder.clone());
         let disk = Mutex::new(self.disk);
-        let files = Mutex::new((self.unsaved_binding, self.mark));
+        let files = Mutex::new((self.unsaved_binding, self.mark, self.key_list));
         let step = &|job| {
             match job {
                 Job::Saves => saver::step(folder, shared, &mut files.lock().expect(PANICKED)),

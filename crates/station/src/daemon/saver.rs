@@ -11,6 +11,7 @@ use super::{Shared, State};
 use crate::Folder;
 use crate::binding::Binding;
 use crate::fleet::epochs;
+use crate::key_list::KeyList;
 use crate::mark::MarkFile;
 use crate::store::{Fault, Notes, RunNote};
 
@@ -65,7 +66,7 @@ impl State {
 pub(super) fn step(
     folder: &Folder,
     shared: &Shared,
-    (binding, mark_file): &mut (Option<Binding>, MarkFile),
+    (binding, mark_file, key_list): &mut (Option<Binding>, MarkFile, KeyList),
 ) {
     let save = shared.lock().saves.due.take();
     if let Some(save) = save {
@@ -115,6 +116,10 @@ pub(super) fn step(
             prepared.miss_mark();
         }
         let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
+        if is_saved {
+            // The next write tries again. Until then a lost log only knows less.
+            drop(key_list.note(&prepared));
+        }
         shared.update(|state| {
             if let Some(marked) = marked {
                 state.mark_error = marked.err().map(|it| it.to_string());

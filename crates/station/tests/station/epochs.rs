@@ -199,6 +199,8 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
             left,
             [
                 "epoch-1",
+                "key-list",
+                "log-trace",
                 "machine",
                 "made-in",
                 "mark",

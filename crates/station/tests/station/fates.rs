@@ -458,8 +458,7 @@ fn a_key_that_every_file_has_lost_counts_once() {
 }
 
 #[test]
-#[should_panic(expected = "counted twice")]
-fn known_issue_notes_that_were_begun_again_vouch_for_no_earlier_key() {
+fn notes_that_were_begun_again_vouch_for_no_earlier_key() {
     let mut site = Site::start(&rovers(4));
     let send = |site: &Site, amount, key| {
         let mut delivery = Delivery::new(Submission::add(amount).key(key));
@@ -475,6 +474,140 @@ fn known_issue_notes_that_were_begun_again_vouch_for_no_earlier_key() {
     send(&site, 100, "old");
     site.play_through(4);
     assert_eq!(site.census(1, 4), (4, 101), "counted twice");
+}
+
+#[test]
+fn notes_do_not_vouch_for_a_key_that_another_client_has_sent() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, key| {
+        let mut delivery = Delivery::new(Submission::add(5).key(key));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    site.add(0, 5, "theirs");
+    send(&site, "ours").unwrap();
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    assert_eq!(problem(send(&site, "theirs")), "undated");
+    send(&site, "new").unwrap();
+    site.play_through(3);
+    assert_eq!(site.census(1, 3), (4, 15));
+}
+
+#[test]
+fn notes_that_began_after_one_loss_vouch_for_nothing_after_the_next() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, amount, key| {
+        let mut delivery = Delivery::new(Submission::add(amount).key(key));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    site.add(0, 5, "old");
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    send(&site, 100, "too great to be a repeat").unwrap();
+    site.play_through(3);
+    site.restart_wiped(0);
+    site.play_through(5);
+    assert_eq!(problem(send(&site, 5, "old")), "undated");
+}
+
+/// Has station 0 count `kept` and then `lost`, and starts it with no log, or with a backup from between the two.
+fn site_with_a_lost_key(has_backup: bool, also_lost: &[&str]) -> Site {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 100, "kept");
+    site.play_through(0);
+    site.stop(0);
+    fs::copy(site.folder(0).store(), site.path("backup")).unwrap();
+    site.start_stations([0]);
+    site.add(0, 20, "lost");
+    site.play_through(2);
+    site.stop(0);
+    for file in ["state/store.redb", "identity/own-entry"]
+        .iter()
+        .chain(also_lost)
+    {
+        fs::remove_file(site.file(0, file)).unwrap();
+    }
+    if has_backup {
+        fs::copy(site.path("backup"), site.folder(0).store()).unwrap();
+    }
+    site.start_stations([0]);
+    site
+}
+
+fn send_bare(site: &Site, amount: u32, key: &str) -> Result<(), String> {
+    match site.client(0).submit(&Submission::add(amount).key(key)) {
+        Ok(_) => Ok(()),
+        refusal => Err(problem(refusal)),
+    }
+}
+
+#[test]
+fn a_rover_that_knows_of_a_loss_acknowledges_no_key_that_it_may_have_to_drop() {
+    for has_backup in [false, true] {
+        let mut site = site_with_a_lost_key(has_backup, &["identity/key-list"]);
+        assert_eq!(send_bare(&site, 1, "new"), Err("busy".into()));
+        // It still knows after a restart.
+        site.stop(0);
+        site.start_stations([0]);
+        assert_eq!(send_bare(&site, 1, "new"), Err("busy".into()));
+        site.play_through(4);
+        assert_eq!(send_bare(&site, 1, "new"), Err("undated".into()));
+        assert_eq!(site.client(0).dropped().unwrap(), []);
+        assert_eq!(site.census(1, 4), (4, 120));
+    }
+}
+
+#[test]
+fn a_list_that_has_outlived_the_log_tells_each_new_key_from_a_repeat() {
+    for has_backup in [false, true] {
+        let mut site = site_with_a_lost_key(has_backup, &[]);
+        assert_eq!(send_bare(&site, 20, "lost"), Err("busy".into()));
+        send_bare(&site, 1, "while it recovers").unwrap();
+        site.play_through(4);
+        assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
+        send_bare(&site, 2, "after").unwrap();
+        site.play_through(5);
+        assert_eq!(site.census(1, 5), (4, 123));
+
+        // The list outlives any number of logs, and its keys their season.
+        site.stop(0);
+        fs::remove_file(log_of(&site)).unwrap();
+        fs::remove_file(site.folder(0).store()).unwrap();
+        site.start_stations([0]);
+        crate::epochs::announce_season(&site, rovers(4), 9);
+        site.play_through(12);
+        assert_eq!(site.client(0).status().unwrap().season, 1);
+        for (amount, key) in [(100, "kept"), (20, "lost"), (2, "after")] {
+            assert_eq!(send_bare(&site, amount, key), Err("undated".into()));
+        }
+        send_bare(&site, 4, "next season").unwrap();
+    }
+}
+
+#[test]
+fn a_list_that_is_begun_again_has_the_keys_of_the_log() {
+    for (file, damage) in [
+        ("key-list", &[0; 16][..]),
+        ("key-list", &[]),
+        ("log-trace", &[]),
+    ] {
+        let mut site = Site::start(&rovers(4));
+        site.add(0, 5, "old");
+        site.play_through(1);
+        site.stop(0);
+        fs::write(site.file(0, "identity").join(file), damage).unwrap();
+        site.start_stations([0]);
+        site.play_through(2);
+        site.stop(0);
+        fs::remove_file(log_of(&site)).unwrap();
+        fs::remove_file(site.folder(0).store()).unwrap();
+        site.start_stations([0]);
+        site.play_through(4);
+        assert_eq!(send_bare(&site, 5, "old"), Err("undated".into()));
+        send_bare(&site, 1, "new").unwrap();
+    }
 }
 
 #[test]

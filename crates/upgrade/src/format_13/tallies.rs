@@ -64,5 +64,6 @@ fn forgotten(log: &Log, known: [u32; MAX_FIELDS]) -> Option<Forgotten> {
             until: log.watermark?,
         },
         amounts,
+        is_listed: false,
     })
 }

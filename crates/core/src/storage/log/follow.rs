@@ -132,7 +132,7 @@ impl Log {
         // No later snapshot builds on an entry that this one has passed over.
         self.stints.retain(|it| it.last > sight.run);
         self.entered.take_if(|run| *run <= sight.run);
-        self.followed = Some(sight.run);
+        (self.followed, self.loss) = (Some(sight.run), None);
         self.is_new &= name.run.is_none();
         Ok(Some(followed))
     }
@@ -302,7 +302,9 @@ impl Log {
             is_handover: left.is_some(),
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");
+        let listed = self.listed_with(row);
         self.raise_watermark(stamp);
+        self.listed = listed;
         self.forget_keys(sight, stamp);
         if sight.row.is_early {
             self.early_until = Run::MAX;

@@ -1,5 +1,6 @@
 //! The keys that went with another log. Only a date tells a repeat of one from a new key, so for as long as keys
-//! are promised, the log takes no undated input that the row may have.
+//! are promised, the log takes no undated input that the row may have. Where [a list](super::loss) has outlived
+//! that log, it refuses just the keys on that, for good.
 
 use alloc::boxed::Box;
 
@@ -11,7 +12,7 @@ use super::makeup::Makeup;
 use super::standing::Standing;
 use super::{Log, Stamp};
 use crate::algorithms::{Values, by_field};
-use crate::{Change, FieldKind, Run};
+use crate::{Change, FieldKind, Refusal, Run};
 
 /// What the gaps of the last day may hold.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub struct Forgotten {
     /// For a reading, any but 0 says that it has been set.
     #[serde(with = "by_field")]
     pub amounts: Values,
+    /// Whether the log knows which keys they are.
+    pub is_listed: bool,
 }
 
 /// The tallies of another copy of the log, whose keys this one has taken over.
@@ -61,6 +64,7 @@ impl Log {
             |season| season == sight.season && sight.row.name.run >= sight.season_from;
         let inherited = self.inherited.take().filter(|it| is_of_season(it.season));
         let earlier = self.forgotten.take().filter(|_| is_of_season(self.season));
+        let is_listed = self.listed.is_some() && earlier.as_ref().is_none_or(|it| it.is_listed);
         let (row, mut amounts) = (
             sight.row.values,
             earlier.map(|it| it.amounts).unwrap_or_default(),
@@ -84,16 +88,22 @@ impl Log {
                 noticed,
                 lapse,
                 amounts,
+                is_listed,
             })
         });
     }
 
-    /// Whether the row may have this `change` to `field`, under a key from `since` on that the log lacks.
+    /// Whether the row has keys that the log lacks, or may turn out to.
+    pub(crate) fn has_forgotten_keys(&self) -> bool {
+        self.forgotten.is_some() || self.loss.is_some()
+    }
+
+    /// Whether the row may have this `change` to `field`, under a key from `since` on of which the log knows nothing.
     pub(super) fn may_have_forgotten(&self, since: Stamp, field: usize, change: Change) -> bool {
         let forgotten = self
             .forgotten
             .as_ref()
-            .filter(|_| self.is_within_watermark(since));
+            .filter(|it| !it.is_listed && self.is_within_watermark(since));
         forgotten.is_some_and(|it| match change {
             Change::Add(amount) => (1..=it.amounts[field]).contains(&amount),
             Change::Subtract(_) => it.amounts[field] == u32::MAX,
@@ -103,6 +113,29 @@ impl Log {
 }
 
 impl Keeper {
+    /// Refuses a `change` to `field` whose key can have been sent from `since` on, if a row may have it. A lost log
+    /// is known to have had it from run `lost` on. While the log knows of a loss, it acknowledges nothing that its
+    /// recovery may have to drop.
+    pub(super) fn check_undated(
+        &self,
+        (since, lost): (Stamp, Option<Run>),
+        field: usize,
+        change: Change,
+    ) -> Result<(), Refusal> {
+        let log = &self.log;
+        let lapse = (log.loss.as_ref())
+            .filter(|it| lost.is_some() || !it.is_listed() && matches!(change, Change::Add(1..)))
+            .and_then(|_| self.lapse(None, false));
+        let is_in_row = |run| log.is_within_watermark(since.not_before(Some(run)));
+        if log.may_have_forgotten(since, field, change) || lost.is_some_and(is_in_row) {
+            Err(Refusal::Undated)
+        } else if lapse.is_some_and(|it| it.until.covers(since)) {
+            Err(Refusal::AwaitsRow)
+        } else {
+            Ok(())
+        }
+    }
+
     /// When any key that it lacks was sent. One that has yet to recover may turn out to lack some from before it
     /// started. If it `is_stale`, it has yet to save that it did so, in the run that is `now` under way.
     pub fn lapse(&self, now: Option<Run>, is_stale: bool) -> Option<Lapse> {

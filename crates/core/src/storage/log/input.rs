@@ -227,9 +227,14 @@ pub enum Refusal {
     },
     /// A key came with no date, and may be one that a lost log had counted.
     #[error(
-        "the station has lost keys within the last day, and cannot tell whether this one has been counted. Send it with the `resend` from before its first sending, which is the one given here only if the key is new"
+        "the station has lost keys, and cannot tell whether this one has been counted. Send it with the `resend` from before its first sending, which is the one given here only if the key is new"
     )]
     Undated,
+    /// A key came with no date, to a rover that has lost its log and has yet to learn what that had counted.
+    #[error(
+        "the station has lost its log, and cannot tell before its next commit whether this key may have been counted. Send it again then, or now with the `resend` given here if the key is new"
+    )]
+    AwaitsRow,
     /// A correction came too late for its season.
     #[error(
         "no run is left of the season whose tally this corrects. To correct the new season's tally, use a new key once the station has committed a run of that"
@@ -271,6 +276,7 @@ impl Refusal {
                 | Self::Busy
                 | Self::NotSaved
                 | Self::AwaitsInput
+                | Self::AwaitsRow
                 | Self::AwaitsSeason(_)
         )
     }

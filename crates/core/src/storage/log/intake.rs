@@ -177,19 +177,29 @@ impl Keeper {
                     },
                 )
             }
-            Ok(resolved) => self.take(screened, resolved, (dropped, ahead.as_deref()), run, edit),
+            Ok(resolved) => {
+                let hash = input.key_hash().filter(|_| !crate::basics::IS_SMALL);
+                let lost = hash.map_or(Ok(None), |it| Log::lost_since(it, edit))?;
+                self.take(
+                    screened,
+                    resolved,
+                    (dropped, lost, ahead.as_deref()),
+                    run,
+                    edit,
+                )
+            }
             Err(refusal) => Err(refusal),
         };
         Ok(answer.inspect_err(|it| self.log.note_refusal(input, it, edit)))
     }
 
     /// Appends an addition, a correction or a reading. If a new season has yet to commit, the log is
-    /// expected to enter it as `ahead`.
+    /// expected to enter it as `ahead`. Another log may have had its key from run `lost` on.
     fn take(
         &mut self,
         screened: &Screened,
         (field, change): (usize, Change),
-        (dropped, ahead): (Option<&Logged>, Option<&Log>),
+        (dropped, lost, ahead): (Option<&Logged>, Option<Run>, Option<&Log>),
         run: Run,
         edit: &mut Edit,
     ) -> Result<Ack, Refusal> {
@@ -203,7 +213,11 @@ impl Keeper {
             .since(now)
             .into_iter()
             .chain(repeated.map(Logged::first_sent));
-        let sure_since = sinces.reduce(Stamp::meet);
+        let mut sure_since = sinces.reduce(Stamp::meet);
+        let is_unheard_of = dropped.is_none() && lost.is_none() && given.is_none();
+        if is_unheard_of && input.replaces.is_none() && change.amount().is_some() {
+            sure_since = sure_since.map(|it| self.log.since_by_list(it));
+        }
         let leap = input
             .leap()
             .filter(|&it| repeated.is_none() && self.log.believes(it));
@@ -278,8 +292,8 @@ impl Keeper {
             return Err(Refusal::SeasonClosed);
         }
         self.check_use(screened, (field, given), (dropped, ahead), run)?;
-        if key_since.is_some_and(|it| self.log.may_have_forgotten(it, field, change)) {
-            return Err(Refusal::Undated);
+        if let Some(since) = key_since {
+            self.check_undated((since, lost), field, change)?;
         }
         let is_season_over = self.log.season < self.fleet.season();
         let (total, log) = (self.log.totals[field], &mut self.log);

@@ -7,9 +7,11 @@ use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
 use super::follow::Sight;
+use super::loss::ListedKey;
 use super::standing::Standing;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
+use crate::basics::IS_SMALL;
 use crate::snapshot::claim::{self, Basis, Claim, draw_salt, named, next_salt};
 use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
@@ -74,6 +76,8 @@ pub(crate) enum Step {
     Enter(Run),
     /// A run's end, with what it says of the rover if it committed.
     End(Box<Outcome>, Option<Box<Sight>>),
+    /// The keys of a later log, which is gone.
+    Recall(Arc<[ListedKey]>),
     /// Takes dropped inputs off the list, for the client with this ticket.
     Settle(u64, Vec<u64>),
 }
@@ -100,7 +104,7 @@ impl Hash for Step {
             Step::Wake { time, .. } | Step::GoBack(time, _) => time.hash(state),
             Step::Enter(run) | Step::DoubtUntil(run) => run.hash(state),
             Step::End(outcome, sight) => (outcome, sight).hash(state),
-            Step::Adopt(..) | Step::Settle(..) => {}
+            Step::Adopt(..) | Step::Recall(_) | Step::Settle(..) => {}
         }
     }
 }
@@ -108,7 +112,8 @@ impl Hash for Step {
 impl Keeper {
     pub fn new(fleet: Arc<Fleet>, id: StationId, mut log: Log, salt: u64, is_first: bool) -> Self {
         let is_used = log.len > 0 || log.followed.is_some();
-        log.resumed_from = is_used.then_some(log.session.sole_runs.end);
+        let last_write = is_used.then_some(log.session.sole_runs.end);
+        log.resumed_from = log.loss.as_ref().map_or(last_write, |it| it.after);
         let mut keeper = Keeper {
             session: mix(mix(salt, id.into()), log.session.id),
             fleet,
@@ -270,6 +275,10 @@ impl Keeper {
             Step::End(mut outcome, sight) => {
                 self.end(&mut outcome, sight.as_deref(), edit, ended)?;
                 ended.outcomes.push(*outcome);
+            }
+            Step::Recall(_) if IS_SMALL => {}
+            Step::Recall(keys) => {
+                (keys.iter()).try_for_each(|&key| self.log.note_if_lost(key, edit))?
             }
             Step::Settle(ticket, places) => {
                 (places.into_iter()).try_for_each(|place| self.log.settle(place, edit))?;

@@ -25,6 +25,7 @@ pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod keeper;
 pub(crate) mod key;
+pub(crate) mod loss;
 pub(crate) mod makeup;
 pub(crate) mod passed_over;
 mod proof;
@@ -45,6 +46,7 @@ use serde::{Deserialize, Serialize};
 
 use self::closed::ClosedSeason;
 use self::forgotten::{Forgotten, Inherited};
+use self::loss::{Listed, Loss};
 use self::makeup::{Makeup, Revisions};
 use self::records::{Given, Session};
 use crate::algorithms::{Values, by_field, places, rearranged};
@@ -188,6 +190,10 @@ pub struct Log {
     pub entered_in_season: Option<Run>,
     /// Tells its copies from those of any other log.
     pub birth: Birth,
+    /// Set from a start that finds a later log gone, until a commit has shown what the row has.
+    pub loss: Option<Box<Loss>>,
+    /// Set while only gaps whose keys were listed have raised the watermark, since it stood as this says.
+    pub listed: Option<Listed>,
     /// The run that was next at its last write before this start, unless it was empty.
     #[serde(skip)]
     pub resumed_from: Option<Run>,
@@ -271,6 +277,7 @@ impl Log {
 
     pub(crate) fn raise_watermark(&mut self, to: Stamp) {
         self.watermark = Some(self.watermark.map_or(to, |it| it.join(to)));
+        self.listed = None;
     }
 
     /// Sets a total, for an input that is `due` no earlier than any other.

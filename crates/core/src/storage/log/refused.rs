@@ -1,12 +1,14 @@
-//! A refusal that is final stays so, though the tally changes and a late copy of the input comes.
+//! A refusal that is final stays so, though the tally changes and a late copy of the input comes. The same
+//! kind of record stands for each key that the log has lost, and knows only from [a list](super::loss).
 
 use serde::{Deserialize, Serialize};
 
 use super::Log;
+use super::loss::ListedKey;
 use super::receipt::digest_of_body;
 use crate::basics::IS_SMALL;
 use crate::storage::store::{Edit, load};
-use crate::{Input, Record, Refusal, Store, StoreError};
+use crate::{Input, Record, Refusal, Run, Store, StoreError};
 
 /// The value of a [`Record::Refusal`].
 #[derive(Serialize, Deserialize)]
@@ -19,11 +21,17 @@ struct Refused {
 /// The refusals that follow from the state of the log.
 #[derive(Serialize, Deserialize)]
 enum Cause {
-    Overflow { max: u32 },
-    Underflow { total: u64 },
+    Overflow {
+        max: u32,
+    },
+    Underflow {
+        total: u64,
+    },
     Superseded,
     Overtaken,
     SeasonClosed,
+    /// A lost log had the key from this run on. It is filed under the complement of the key's hash.
+    Lost(Run),
 }
 
 impl Log {
@@ -43,7 +51,31 @@ impl Log {
             Cause::Superseded => Refusal::Superseded,
             Cause::Overtaken => Refusal::Overtaken,
             Cause::SeasonClosed => Refusal::SeasonClosed,
+            Cause::Lost(_) => Refusal::Undated,
         }))
+    }
+
+    /// The run from which a lost log is known to have had the key with this `hash`.
+    pub(super) fn lost_since(hash: u64, store: &dyn Store) -> Result<Option<Run>, StoreError> {
+        Ok(match load(store, Record::Refusal(!hash))? {
+            Some(Refused {
+                cause: Cause::Lost(run),
+                ..
+            }) => Some(run),
+            _ => None,
+        })
+    }
+
+    /// Notes a `key` from the list, unless the log has it.
+    pub(super) fn note_if_lost(&self, key: ListedKey, edit: &mut Edit) -> Result<(), StoreError> {
+        let is_held = self
+            .find(key.hash, edit)?
+            .is_some_and(|it| !it.1.is_dropped());
+        if !is_held && Log::lost_since(key.hash, edit)?.is_none_or(|it| key.run < it) {
+            let (body, cause) = (0, Cause::Lost(key.run));
+            edit.set(Record::Refusal(!key.hash), &Refused { body, cause });
+        }
+        Ok(())
     }
 
     /// Saves the `refusal` of `input`, if a later state of the log might take it. A small store has no room for that.

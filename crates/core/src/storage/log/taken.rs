@@ -1,9 +1,10 @@
 //! The keys that a log has taken lately. A client that keeps keys for good compares its own with them.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use super::Stamp;
-use super::key::hash_key;
+use super::key::{Key, hash_key};
 use super::records::State;
 use crate::{Inquiry, Store, StoreError};
 
@@ -12,6 +13,8 @@ use crate::{Inquiry, Store, StoreError};
 pub struct TakenKeys {
     /// Their [digests](Self::digest).
     pub digests: Vec<u64>,
+    /// Their texts, but for those of which an earlier release kept only a digest.
+    pub texts: Vec<String>,
     /// The place before which the rest lie, if there may be more.
     pub before: Option<u64>,
     /// Whether the log has each key that was first sent since then, and that a run may have counted.
@@ -41,6 +44,7 @@ impl Inquiry {
         let owns_row = self.keeper.standing.term().is_some() && !self.is_stale;
         let mut taken = TakenKeys {
             digests: Vec::new(),
+            texts: Vec::new(),
             before: Some(start).filter(|&it| it > log.kept_from),
             is_whole: owns_row.then(|| !log.is_within_watermark(since)),
         };
@@ -51,7 +55,12 @@ impl Inquiry {
                     taken.before = None;
                     break;
                 }
-                Some(input) if input.due >= since.run => taken.digests.extend(input.key.hash()),
+                Some(input) if input.due >= since.run => {
+                    taken.digests.extend(input.key.hash());
+                    if let Key::Text(text) = input.key {
+                        taken.texts.push(text);
+                    }
+                }
                 _ => {}
             }
         }

@@ -66,7 +66,7 @@ impl Handlers {
             let (epoch, next_run) = (status.epoch, status.time.map(|it| it.next_run()));
             failure.problem.receipt =
                 next_run.map(|run| input.stand_in(Stamp { epoch, run }).into());
-        } else if is(Cause::Undated) {
+        } else if is(Cause::Undated) || failure.problem.message == Refusal::AwaitsRow.to_string() {
             failure.problem.resend = self.shared.lock().node.resend().map(Box::new);
         }
         failure

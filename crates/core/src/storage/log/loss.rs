@@ -1,0 +1,170 @@
+//! What a start can know, before its first commit, of a later log that is gone.
+//!
+//! An empty store shows such a loss, and so does the roster at a spare, but a backup looks sound. So a driver keeps a
+//! [`Trace`] of each write outside the log, and a list of the keys. Only the loss of the whole disk takes those along.
+//!
+//! Invariant: if a log that has its keys listed has written a row, each key of the last day in that row is on the list.
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::records::{Logged, State};
+use super::{Log, Stamp, Stint};
+use crate::snapshot::rows::Name;
+use crate::{Record, Run, Store, StoreError};
+
+/// What one write of the log leaves outside it. An older one, or none, only says less.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The run under way.
+    pub(crate) written: Option<Run>,
+    /// None if the log lacked keys that were on no list.
+    listed: Option<ListedRows>,
+}
+
+/// The key of an addition or a correction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListedKey {
+    /// Its hash.
+    pub hash: u64,
+    /// No earlier run can have counted it.
+    pub run: Run,
+}
+
+/// The rows whose keys are all on the list.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct ListedRows {
+    /// Those up to this run.
+    through: Option<Run>,
+    /// And any that these entries have written.
+    stints: Vec<Stint>,
+    keys: Listed,
+}
+
+/// A row has no addition's or correction's key but those that the log has, or has from the list, or that were first
+/// sent within this earlier watermark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Listed {
+    beyond: Option<Stamp>,
+}
+
+impl Listed {
+    fn join(self, other: Listed) -> Listed {
+        let beyond = self
+            .beyond
+            .into_iter()
+            .chain(other.beyond)
+            .reduce(Stamp::join);
+        Listed { beyond }
+    }
+}
+
+/// A later log is gone, and no commit has yet shown what that had counted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Loss {
+    /// The run that was next at this log's last write before that. None if it was empty.
+    pub(super) after: Option<Run>,
+    /// None unless the log has taken that one's keys over from the list.
+    listed: Option<ListedRows>,
+}
+
+impl ListedKey {
+    /// That of a [`Record::Input`], if it has one.
+    pub fn of((record, bytes): &(Record, Vec<u8>)) -> Option<Self> {
+        let input = matches!(record, Record::Input(_)).then(|| record.decode(bytes));
+        input?.ok().as_ref().and_then(Logged::listed_key)
+    }
+}
+
+impl Logged {
+    fn listed_key(&self) -> Option<ListedKey> {
+        let (hash, run) = (self.key.hash()?, self.first_sent().run);
+        self.change.amount().map(|_| ListedKey { hash, run })
+    }
+}
+
+impl Loss {
+    /// Whether the log knows each key that it has lost.
+    pub(super) fn is_listed(&self) -> bool {
+        self.listed.is_some()
+    }
+}
+
+impl Log {
+    fn listed_keys(&self) -> Listed {
+        let beyond = self.watermark;
+        self.listed.unwrap_or(Listed { beyond })
+    }
+
+    /// Which keys it knows once it has taken `row`, if the log that has written that one has left its list.
+    pub(super) fn listed_with(&self, row: Name) -> Option<Listed> {
+        let lost = self.loss.as_ref()?.listed.as_ref()?;
+        let is_listed = row.run <= lost.through || lost.stints.iter().any(|it| it.wrote(row));
+        is_listed.then(|| lost.keys.join(self.listed_keys()))
+    }
+
+    /// The earliest sending that a row may have, of a key from `since` on that is neither in the log nor on the list.
+    pub(super) fn since_by_list(&self, since: Stamp) -> Stamp {
+        let is_listed = |it: Listed| !it.beyond.is_some_and(|it| it.covers(since));
+        let passed = self.watermark.filter(|it| it.covers(since));
+        since.not_before(
+            passed
+                .filter(|_| self.listed.is_some_and(is_listed))
+                .map(|it| it.run + 1),
+        )
+    }
+
+    /// Stops going by a list that is gone, since the next will lack the keys of earlier logs.
+    pub(crate) fn forget_list(&mut self) {
+        self.listed = None;
+        self.forgotten
+            .iter_mut()
+            .for_each(|it| it.is_listed = false);
+    }
+
+    /// That of a write in run `written`.
+    pub(crate) fn trace(&self, written: Option<Run>) -> Trace {
+        let own = ListedRows {
+            through: self.row.run,
+            stints: self.stints.clone(),
+            keys: self.listed_keys(),
+        };
+        let listed = match &self.loss {
+            _ if self.forgotten.as_ref().is_some_and(|it| !it.is_listed) => None,
+            None => Some(own),
+            Some(loss) => loss.listed.as_ref().map(|lost| ListedRows {
+                through: lost.through.max(own.through),
+                stints: [&lost.stints[..], &own.stints].concat(),
+                keys: lost.keys.join(own.keys),
+            }),
+        };
+        Trace { written, listed }
+    }
+
+    /// Notes that a later log is gone. If that has left a `trace`, the keys on its list must follow.
+    pub(crate) fn note_loss(&mut self, trace: Option<Trace>) {
+        self.loss = Some(Box::new(Loss {
+            after: self.resumed_from,
+            listed: trace.and_then(|it| it.listed),
+        }));
+    }
+
+    /// The keys that it has taken since a write in run `written`, and perhaps a few before.
+    pub(crate) fn keys_after(
+        &self,
+        written: Option<Run>,
+        store: &dyn Store,
+    ) -> Result<Vec<ListedKey>, StoreError> {
+        let mut keys = Vec::new();
+        for place in (self.kept_from..self.len).rev() {
+            match self.get(place, store)? {
+                // Held inputs are due in their order.
+                Some(it) if it.state == State::Held && Some(it.due) <= written => break,
+                input => keys.extend(input.and_then(|it| it.listed_key())),
+            }
+        }
+        Ok(keys)
+    }
+}
