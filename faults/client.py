@@ -2,7 +2,7 @@
 
 Half of the inputs are *followed*: by the rules of docs/api.md, they are sent again until a run has
 counted them. Each sending after a loss is a new offer under the same key. The rest have only a
-key, and are given up with the disk that may have taken them.
+key, and are given up with the disk that may have taken them. No key is dated unless the station asks.
 """
 
 import asyncio
@@ -139,19 +139,19 @@ class Client:
         names = ["add", "key", "replaces", "unanswered"]
         body = {it: offer[it] for it in names if offer.get(it) is not None}
         is_first = offer["is_followed"] and "unanswered" not in offer
-        status = await self.station.call("/v1/status")
-        if "lapse" in status and "key" in body:
-            # The clock may come before the input does, which would then be taken with no date.
-            if not status.get("resend"):
-                return False
-            body["date"] = status["resend"]["date"]
         if is_first:
-            if not (clock := status.get("clock")):
+            if not (clock := (await self.station.call("/v1/status")).get("clock")):
                 return False
             self.note(
                 "sending", offer=number, next_run=0 if clock["run"] is None else clock["run"] + 1
             )
         answer = await self.station.call("/v1/inputs", body)
+        if answer.get("error") == "undated" and answer.get("resend"):
+            # No lost disk has had this key, or it would have been given up, or have `unanswered`.
+            self.note("undated", offer=number)
+            answer = await self.station.call(
+                "/v1/inputs", body | {"date": answer["resend"]["date"]}
+            )
         if "error" not in answer:
             self.note("ack", offer=number, add=offer["add"], **answer)
         elif answer["error"] == "unsettled":

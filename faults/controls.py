@@ -131,6 +131,12 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "an old tally given as current", "fresh", with_event(status)
     forgotten = {"type": "repeat", "repeat": False, "first_run": run, "first_answer": run}
     yield "a forgotten key", "repeat", with_event(later | forgotten)
+    yield "a key doubted by a sound log", "repeat", with_event(later | {"type": "undated"})
+    # The wipe has ended before the record's first line, so the promises allow no loss.
+    early_wipe = wipe | {"at": {"run": 0, "slot": 0}, "after": 0}
+    dropped = with_input(1)
+    dropped.events.extend(early_wipe | {"type": it} for it in ("fault", "healed"))
+    yield "an input that is taken after a lost log, and dropped", "counted", dropped
     followed = next(
         it for it in record.events if it.get("is_followed") and it["station"] == station
     )
@@ -181,13 +187,34 @@ def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
             return line
         return aborted(line) if line["type"] == "outcome" else line | {"type": "seen"}
 
-    yield "an order called delivered that its addressee lacks", "orders", changed(unheard)
-    hasty = changed(unheard)
+    def called_delivered(at: Line, more: list[Line]) -> Record:
+        """No addressee has the order but by `more`, and no other order is called delivered."""
+        lacking = changed(unheard)
+        events = [it for it in lacking.events if it.get("status") != "delivered"]
+        return Record(record.summary, lacking.history, [*events, *more, delivered | {"at": at}])
+
+    def received(run: int, sender: int = sent["station"]) -> list[Line]:
+        order = {"type": "received", "run": run, "from": sender, "to": sent["to"]}
+        return [later | order | {"station": it, "text": sent["text"]} for it in rovers]
+
+    at_once = {"run": delivered["run"], "slot": commit["end_slot"]}
+    run_after = at_once | {"run": delivered["run"] + 1}
+    if "arrived" in verify(called_delivered(run_after, received(delivered["run"]))).breaches:
+        raise SystemExit(
+            "an order that is received in time does not pass, so no control shows much"
+        )
     learned = later | {"type": "learned", "run": delivered["run"], "at": later["at"]}
-    hasty.events.extend(learned | {"station": it} for it in rovers)
-    hasty.events.append(delivered | {"at": {"run": delivered["run"], "slot": commit["end_slot"]}})
-    hasty.events.remove(delivered)
-    yield "an order called delivered before its addressee has learned it", "orders", hasty
+    for what, at, more in (
+        ("that its addressee lacks", delivered["at"], []),
+        (
+            "before its addressee has learned it",
+            at_once,
+            [learned | {"station": it} for it in rovers],
+        ),
+        ("before its addressee could answer", run_after, received(delivered["run"] + 1)),
+        ("for another sender's of that text", run_after, received(delivered["run"], sender=-1)),
+    ):
+        yield f"an order called delivered {what}", "arrived", called_delivered(at, more)
     for what, text in (("an order that nobody sent", ""), ("an order in every run", sent["text"])):
         yield (
             what,

@@ -30,6 +30,8 @@ MOMENT = 0.01
 WATCH_S = 0.5
 # The two copies of a rover's log.
 STORE, OWN_LOG = "state/store.redb", "identity/own-entry"
+# With it, a rover still knows the keys of a log that it has lost.
+KEY_LIST = "identity/key-list"
 
 
 async def play(args: Namespace) -> None:
@@ -199,6 +201,8 @@ def swap_disk(client: Client, kind: str, renews_backup: bool) -> None:
     store, backup = station.folder / STORE, station.folder / "backup.redb"
     if kind in DISK_LOSSES and is_fragile(station.id):
         destroy_own_log(station.folder, has_inputs=bool(client.on_this_disk) and client.is_upgraded)
+        if client.random.random() < 0.5:
+            (station.folder / KEY_LIST).unlink(missing_ok=True)
     if kind == "rollback":
         copy_synced(backup, store)
     elif store.exists() and (renews_backup or not backup.exists()):

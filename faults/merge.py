@@ -26,7 +26,7 @@ INVITATION = 0.8
 # It owes that while it lacks up to so many relays in its reach. A short fence is all in reach.
 MOST_LACKING = 3
 # What only `verify` reads.
-NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate")
+NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "undated", "unanswered-fate")
 
 
 class Timeline:
@@ -180,7 +180,7 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
             yield line | before | heard | {"field": "tally", "change": {"add": line["add"]}}
         case "ack":
             yield line
-        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled":
+        case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled" | "undated":
             yield line | after
         case "unnoticed" | "log-kept":
             yield line | after
@@ -207,9 +207,8 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
                 yield line | {"type": "outcome", "end_slot": end_slot}
                 yield about | after | {"type": "seen"}
                 for it in line.get("received", []):
-                    yield (
-                        about | after | {"type": "received", "from": it["from"], "text": it["text"]}
-                    )
+                    order = {name: it[name] for name in ("from", "to", "text")}
+                    yield about | after | order | {"type": "received"}
             if "learned" in line:
                 yield about | after | line["learned"] | {"type": "learned"}
 

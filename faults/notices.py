@@ -80,11 +80,16 @@ def judge_freshness(record: Record, rovers: dict[int, Rover], verdict: Verdict) 
             verdict.require(is_current, "current", station, run, what)
 
 
-def judge_repeats(record: Record, verdict: Verdict) -> None:
+def judge_repeats(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> None:
     for it in (it for it in record.events if it["type"] == "repeat"):
         verdict.figures["old keys repeated"] += 1
         is_known = it["repeat"] and it["first_run"] == it["first_answer"]
         verdict.require(is_known, "repeat", it["station"], it["at"]["run"], "forgot a key")
+    for it in (it for it in record.events if it["type"] == "undated"):
+        station, run = it["station"], it["at"]["run"]
+        verdict.figures["keys refused for having no date"] += 1
+        has_lost_log = any(loss.run <= run and not loss.kept_log for loss in rovers[station].losses)
+        verdict.require(has_lost_log, "repeat", station, run, "kept its log and doubts a key")
 
 
 def judge_epoch(record: Record, rovers: dict[int, Rover], verdict: Verdict) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from .client import Client
+from .log import Line
 from .record import Record, Rover, quorum_of
 from .station import NoAnswerError
 from .verdict import Decision, Verdict
@@ -44,6 +45,11 @@ def judge_orders(
     record: Record, rovers: dict[int, Rover], decisions: dict[int, Decision], verdict: Verdict
 ) -> None:
     sent = {it["text"]: it for it in record.events if it["type"] == "order"}
+
+    def is_as_sent(order: Line) -> bool:
+        own = sent.get(order["text"])
+        return own is not None and (own["station"], own["to"]) == (order["from"], order["to"])
+
     carriers: dict[str, set[int]] = defaultdict(set)
     arrived: set[str] = set()
     for run, decision in sorted(decisions.items()):
@@ -59,11 +65,7 @@ def judge_orders(
                 arrived.add(text)
         for order in decision.result.get("orders", []):
             sender, text = order["from"], order["text"]
-            was_sent = text in sent and (sent[text]["station"], sent[text]["to"]) == (
-                sender,
-                order["to"],
-            )
-            verdict.require(was_sent, "orders", sender, run, "was never sent")
+            verdict.require(is_as_sent(order), "orders", sender, run, "was never sent")
             is_due = text not in arrived or bool(rovers[sender].losses)
             verdict.require(is_due, "orders", sender, run, "carried again after it had arrived")
             carriers[text].add(run)
@@ -73,11 +75,14 @@ def judge_orders(
     for event in (it for it in record.events if it["type"] == "learned"):
         learned_in.setdefault((event["station"], event["run"]), event["at"]["run"])
 
-    # So does one to which the relays have brought the order itself.
+    # So does one to which the relays have brought the order itself, in a later run than that.
     received_in: dict[tuple[int, str], float] = defaultdict(lambda: math.inf)
     for event in (it for it in record.events if it["type"] == "received"):
-        key = event["station"], event["text"]
-        received_in[key] = min(received_in[key], event["run"])
+        station, text, run = event["station"], event["text"], event["run"]
+        was_sent = is_as_sent(event) and event["to"] in (None, station)
+        verdict.require(was_sent, "orders", station, run, "received what was never sent to it")
+        if was_sent:
+            received_in[station, text] = min(received_in[station, text], run)
 
     def has_learned(rover: int, run: int, by: int) -> bool:
         """It may have been asked long after. Its receipt then took a later run that counted it."""
@@ -105,7 +110,7 @@ def judge_orders(
             held_in = [it for it in carriers[text] if it <= run]
             lacking = sum(
                 rovers[it].outcomes.get(run) == "aborted"
-                and received_in[it, text] > fate["at"]["run"]
+                and received_in[it, text] >= fate["at"]["run"]
                 and not any(
                     rovers[it].outcomes.get(at) == "committed"
                     or has_learned(it, at, fate["at"]["run"])
@@ -114,7 +119,7 @@ def judge_orders(
                 for it in addressees
             )
             is_true = lacking <= fate.get("unconfirmed", 0)
-            verdict.require(is_true, "orders", sender, run, "never reached its addressee")
+            verdict.require(is_true, "arrived", sender, run, "never reached its addressee")
         elif status not in OPEN:
             sent_in, told_in = sent[text]["at"]["run"], fate["at"]["run"]
             is_excused = status == "unknown" and rovers[sender].may_doubt(sent_in, told_in)

@@ -45,7 +45,7 @@ def verify(record: Record) -> Verdict:
     judge_timing(record, rovers, verdict)
     judge_clones(record, verdict)
     judge_freshness(record, rovers, verdict)
-    judge_repeats(record, verdict)
+    judge_repeats(record, rovers, verdict)
     judge_epoch(record, rovers, verdict)
     judge_orders(record, rovers, decisions, verdict)
     counted: dict[int, dict[int, Tally]] = {run: {} for run in decisions}

@@ -18,12 +18,14 @@ const url = said.match(/console: (\S+)/)[1];
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 const problems = [];
-let expected = /net::ERR|status of 400/;
+// The two orders that are too long. The browser logs a refusal at a moment of its own, so each is judged by its request.
+const isOverlong = (request) => request.url() === `${url}orders` && /"(x{2000}|y{600})"/.test(request.postData());
 async function open(options) {
   const page = await browser.newPage(options);
   page.setDefaultTimeout(600_000);
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (line) => line.type() === "error" && !expected.test(line.text()) && problems.push(line.text()));
+  page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 4(00|22)/.test(line.text()) && problems.push(line.text()));
+  page.on("response", (it) => [400, 422].includes(it.status()) && !isOverlong(it.request()) && problems.push(`${it.status()} for ${it.url()}`));
   page.on("request", (it) => it.url().startsWith(url) || problems.push(`it fetched ${it.url()}`));
   await page.goto(url);
   return page;
@@ -104,8 +106,6 @@ const drawn = await desk.locator("#head").textContent();
 await desk.waitForFunction((before) => document.getElementById("head").textContent !== before, drawn);
 assert.deepEqual(await desk.evaluate(() => [`${getSelection()}`, document.activeElement.textContent]), [selected, "Clear"]);
 assert.equal((await phone.locator("img").count()) + (await desk.locator("img").count()), 0);
-// The browser logs each refusal, at a moment of its own.
-expected = /net::ERR|status of 4(00|22)/;
 await phone.getByLabel("The order").fill("x".repeat(2000));
 await phone.getByRole("button", { name: "Send" }).tap();
 await sees(phone, "#orders li", /x{2000}[^]*Refused/);
@@ -122,6 +122,12 @@ await phone.getByRole("button", { name: "Send" }).tap();
 await sees(phone, "#answer", /Not sent: the text has 600 bytes/);
 assert.equal(await phone.getByLabel("The order").inputValue(), "y".repeat(600));
 await phone.unroute("**/orders");
+
+// Any other refusal is a problem.
+await desk.route("**/orders", (it) => it.fulfill({ status: 422 }));
+await Promise.all([desk.waitForResponse("**/orders"), desk.evaluate(() => fetch("orders", { method: "POST", body: '{"text":"z"}' }).then(() => {}))]);
+assert.deepEqual(problems.splice(0), [`422 for ${url}orders`]);
+await desk.unroute("**/orders");
 
 // Another site cannot have the operator's browser order: by a form, by a plain POST, or by JSON.
 const forged = JSON.stringify({ text: "forged", key: "forged" });
