@@ -199,10 +199,20 @@ impl Class {
             }
             (chosen, contests) = (more, longer.contests());
         }
-        let chosen_ns = run_ns(
-            &self.expand_fence(shape, chosen).expect("these were chosen"),
-            save_ms,
-        );
+        let ns_with = |it| {
+            run_ns(
+                &self.expand_fence(shape, it).expect("these were chosen"),
+                save_ms,
+            )
+        };
+        let longer = FenceChoices {
+            has_long_retry: chosen.crosses_twice,
+            ..chosen
+        };
+        if 2 * ns_with(longer) <= period_ns {
+            chosen = longer;
+        }
+        let chosen_ns = ns_with(chosen);
         chosen.retries_window = self.reports > 0
             && chosen.crosses_twice
             && 2 * (chosen_ns - window_ns + ns_of_window(true)) <= period_ns;
@@ -220,6 +230,7 @@ impl Class {
         Load {
             shares_blobs: it.shares_blobs,
             crosses_twice: it.crosses_twice,
+            has_long_retry: it.has_long_retry,
             is_roomy: it.is_roomy,
             fetch_displaces_rows: it.fetch_displaces_rows,
             has_time_for_urgent: it.has_time_for_urgent,

@@ -28,13 +28,14 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first nine.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first ten.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct FenceChoices {
     pub shares_blobs: bool,
     pub crosses_twice: bool,
+    pub has_long_retry: bool,
     pub is_roomy: bool,
     pub fetch_displaces_rows: bool,
     pub has_time_for_urgent: bool,

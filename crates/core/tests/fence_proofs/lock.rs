@@ -8,6 +8,12 @@ use quiet_mesh_core::fence::transport::{Lock, Offer};
 const ROVERS: usize = 3;
 const QUORUM: usize = 2;
 
+const SECOND_DRAFT: Offer = Offer {
+    merit: 9,
+    digest: 63,
+    backers: 0,
+};
+
 /// One broken rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -25,6 +31,7 @@ struct Model {
     lists: &'static [&'static [usize]],
     drafters: &'static [usize],
     restarts: u8,
+    has_retry: bool,
     start: State,
     flaw: Flaw,
 }
@@ -89,6 +96,7 @@ impl Model {
                         lock.offer(Offer {
                             merit: station as u16,
                             digest,
+                            backers: 0,
                         });
                         step(&|it| it.acceptors[station] = Some((name, lock)));
                     }
@@ -107,10 +115,19 @@ impl Model {
                 step(&|it| it.acceptors[station] = Some((name, lock)));
             };
             change(&Lock::lock);
+            // A retry begins, in which the first drafter has a second draft.
+            if self.has_retry {
+                change(&Lock::forget_offers);
+                if station == self.drafters[0] && lock.locked().is_none() {
+                    change(&|it| it.offer(SECOND_DRAFT));
+                }
+            }
             let opens = |it: &&(u8, Lock)| it.0 == name || flaw == Flaw::FramesOpenUnderAnyName;
             for (_, other) in state.acceptors.iter().flatten().filter(opens) {
                 if let Some(offer) = other.best() {
-                    change(&|it| it.offer(offer));
+                    // Backers only decide when it locks, and here it may at any time.
+                    let backers = 0;
+                    change(&|it| it.offer(Offer { backers, ..offer }));
                 }
                 if let Some(locked) = other.locked() {
                     change(&|it| it.hear_locked(locked));
@@ -142,6 +159,7 @@ fn two_lists(flaw: Flaw) -> Model {
         lists: &[&[0, 1, 2], &[4, 3, 2]],
         drafters: &[0, 2, 4],
         restarts: 1,
+        has_retry: false,
         start: State::default(),
         flaw,
     }
@@ -158,6 +176,7 @@ fn three_acceptors(flaw: Flaw) -> Model {
         lists: &[&[0, 1, 2]],
         drafters: &[0, 1, 2],
         restarts: 2,
+        has_retry: false,
         start,
         flaw,
     }
@@ -176,6 +195,7 @@ fn split(lists: &'static [&'static [usize]]) -> Model {
         lock.offer(Offer {
             merit: station as u16,
             digest: station as u64,
+            backers: 0,
         });
         lock.lock();
         model.start.acceptors[station] = Some((0, lock));
@@ -197,6 +217,18 @@ fn no_history_has_two_proposals_and_every_draft_is_the_proposal_of_some() {
         assert!(chosen.iter().all(|it| it.count_ones() <= 1), "{chosen:?}");
         assert!(model.drafters.iter().all(|it| chosen.contains(&(1 << it))));
     }
+}
+
+#[test]
+fn nor_has_one_with_a_retry_which_may_choose_a_second_draft() {
+    let model = Model {
+        has_retry: true,
+        restarts: 1,
+        ..three_acceptors(Flaw::None)
+    };
+    let (_, chosen) = model.explore();
+    assert!(chosen.iter().all(|it| it.count_ones() <= 1), "{chosen:?}");
+    assert!(chosen.contains(&(1 << SECOND_DRAFT.digest)));
 }
 
 #[test]

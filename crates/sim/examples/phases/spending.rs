@@ -62,7 +62,7 @@ fn part(block: &quiet_mesh_core::Block) -> Option<Part> {
         Spread => Part::Spread,
         VoterEntries | Count | Decision => Part::Vote,
         Delivery => Part::Delivery,
-        Watch | RetryRequests => Part::Watches,
+        Watch | Absences | RetryRequests | Summons => Part::Watches,
     })
 }
 

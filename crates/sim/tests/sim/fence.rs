@@ -94,15 +94,15 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s, with_retries_s) in [
-        ("reference", 0.97, 1.4),
-        ("802.15.4", 20.0, 30.0),
-        ("sx1262-sf5", 74.0, 112.0),
+        ("reference", 0.97, 2.2),
+        ("802.15.4", 20.0, 45.0),
+        ("sx1262-sf5", 74.0, 180.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
         class.validate().unwrap();
         let timing = Timing::of(&class);
         let (air, retries) = (timing.air_seconds(), timing.retry_seconds());
-        assert!(air <= air_s && retries <= air_s * 0.6, "{radio}: {air}");
+        assert!(air <= air_s, "{radio}: {air}");
         assert!(air + retries <= with_retries_s, "{radio}: {retries}");
         assert!((timing.deadline_seconds() - air - retries - 3.0).abs() < 1e-9);
     }
@@ -504,5 +504,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "392379b2ccc6423e");
+    assert_eq!(&frames.finalize().to_hex()[..16], "5981f0114d955ee8");
 }

@@ -62,8 +62,7 @@ fn a_run_commits_although_nine_relays_at_the_centre_die_in_it() {
 }
 
 #[test]
-#[should_panic(expected = "an owed run is lost")]
-fn known_issue_a_run_commits_although_the_fence_breaks_between_the_centre_and_the_voters() {
+fn a_run_commits_although_the_fence_breaks_between_the_centre_and_the_voters() {
     let scenario = in_the_west();
     let mut struck = relays(&scenario);
     struck.retain(|&id| (1_900.0..3_850.0).contains(&east_m(&scenario, id)));

@@ -373,7 +373,7 @@ fn nobody_transmits_in_a_calm_run_s_retries_and_they_save_one_that_loses_far_mor
     scenario.class.period_s = 10;
     let timing = Timing::of(&scenario.class);
     assert!(timing.period_ns == 10_000_000_000 && timing.retry_seconds() > 0.0);
-    assert!(timing.deadline_seconds() <= 4.7);
+    assert!(timing.deadline_seconds() <= 5.0);
     assert_eq!(runs_with_retries(&scenario, 0.1, 4), 0);
     assert_eq!(runs_with_retries(&scenario, 0.35, 1), 1);
 }

@@ -87,7 +87,7 @@ fn play(
             _ = sim.order(id, order(&format!("{id}-{run}"), None, 400));
         }
         // So much is lost that many runs hang on a single frame.
-        let loss = [0.1, 0.6, 0.7, 0.75, 0.8][run as usize % 5];
+        let loss = [0.1, 0.6, 0.7, 0.75, 0.8, 0.9, 0.95][run as usize % 7];
         impair(&mut sim, &scenario, |_, _| loss);
         let mut struck = Vec::from_iter(relays.choose_multiple(rng, relays.len() / 8).copied());
         struck.extend(centre[..3].iter().filter(|_| rng.random_bool(0.5)));

@@ -391,7 +391,7 @@ impl RelayScheduler {
     pub fn take_turns(
         &mut self,
         timetable: &Timetable,
-        acceptors: &[Option<Index>],
+        (acceptors, lead): (&[Option<Index>], usize),
         speakers: &[Index],
     ) {
         let links = self.layout.links(self.station);
@@ -401,7 +401,8 @@ impl RelayScheduler {
             return;
         }
         let down = self.roll_call.down();
-        let root = (acceptors.iter().flatten().copied()).find(|it| !down.contains(it));
+        let mut from_lead = acceptors.iter().skip(lead).flatten().copied();
+        let root = from_lead.find(|it| !down.contains(it));
         // The waves lead to the root that was named. Only a detour leads to the one that takes its place.
         let least_pace = match root == acceptors.first().copied().flatten() {
             true => timetable.least_pace(),
@@ -433,6 +434,12 @@ impl RelayScheduler {
         block: &Block,
         draws: &dyn CellDraws,
     ) -> Vec<Act<Step>> {
+        if block.is_retry && !self.retries {
+            // One beside the count's detour may have seen no flood itself.
+            let listens =
+                block.stage == Stage::Absences && block.index > timetable.last(Stage::Spread);
+            return vec![if listens { Act::Listen } else { Act::Sleep }; block.slots];
+        }
         let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
         let design = layout.fence().design;
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
@@ -463,8 +470,7 @@ impl RelayScheduler {
         };
         // A detour leaves most listeners too few turns for their blobs. So the quick gather keeps to the waves,
         // and leaves the gap to the retry.
-        let is_quick =
-            block.stage == Stage::Gather && timetable.load().crosses_twice && !block.is_retry;
+        let is_quick = block.stage == Stage::Gather && timetable.is_quick(block);
         let turns = self.detour.filter(|_| !is_quick).unwrap_or(self.turns);
         let has_turn = |slot: usize| turns >> (slot % CYCLE) & 1 == 1;
         // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.
@@ -485,8 +491,6 @@ impl RelayScheduler {
             let has_call_slot = |it| layout.call_slot(it) == Some(offset % shape.call_slots);
             match block.stage {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
-                Stage::Watch if block.is_retry && !self.retries && self.is_central => Act::Listen,
-                _ if block.is_retry && !self.retries => Act::Sleep,
                 Stage::Launch if self.is_proposer => Act::Frame(top),
                 Stage::Launch if self.is_central => Act::Listen,
                 Stage::Launch => Act::Sleep,
@@ -494,7 +498,15 @@ impl RelayScheduler {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),
                 },
-                Stage::Raises | Stage::Watch => in_heartbeat(offset),
+                Stage::Raises | Stage::Watch | Stage::Absences => in_heartbeat(offset),
+                // Any station may be the one that passes a flood.
+                Stage::Offers | Stage::Locks if block.is_retry && self.is_central => {
+                    in_heartbeat(offset)
+                }
+                Stage::Naming if block.is_retry => match offset % timetable.lap() {
+                    since if since < shape.heartbeat_slots => in_heartbeat(since),
+                    _ => or_listen(has_turn(offset).then_some(top)),
+                },
                 Stage::Beacon => {
                     or_listen(layout.sends_beacon(self.station, offset).then_some(top))
                 }
@@ -559,6 +571,7 @@ impl RelayScheduler {
                 }
                 Stage::Decision => with_round(offset, block.slots, false),
                 Stage::Naming
+                | Stage::Summons
                 | Stage::Reports
                 | Stage::Gather
                 | Stage::Spread

@@ -11,22 +11,26 @@ pub struct Offer {
     pub merit: u16,
     /// Its hash.
     pub digest: u64,
+    /// A bit for each acceptor that is known to have heard of it in this block.
+    pub backers: u16,
 }
 
 impl Frame for Offer {
     fn bits(_: &Format) -> u32 {
-        u16::BITS + WORD
+        u16::BITS + WORD + ACCEPTORS as u32
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
         bits.put(self.merit.into(), u16::BITS);
         bits.put(self.digest, WORD);
+        bits.put(self.backers.into(), ACCEPTORS as u32);
     }
 
     fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
         Ok(Offer {
             merit: bits.take(u16::BITS)? as u16,
             digest: bits.take(WORD)?,
+            backers: bits.take(ACCEPTORS as u32)? as u16,
         })
     }
 }

@@ -167,24 +167,37 @@ pub(crate) struct RetryRequest {
     pub asks: bool,
     /// The [tag](Name::tag) of the acceptors whose text it had in the last run, or else a neighbour had.
     pub last_list: Option<u8>,
+    /// The same for its acceptors in this run, if it has any.
+    pub list: Option<u8>,
 }
 
 impl Frame for RetryRequest {
     fn bits(_: &Format) -> u32 {
-        2 + Name::TAG_BITS
+        1 + 2 * (1 + Name::TAG_BITS)
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
         bits.put(self.asks.into(), 1);
-        emit_optional(self.last_list.map(usize::from), 1 + Name::TAG_BITS, bits);
+        for list in [self.last_list, self.list] {
+            emit_optional(list.map(usize::from), 1 + Name::TAG_BITS, bits);
+        }
     }
 
     fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
         let asks = bits.take_flag()?;
-        let list = parse_optional(1 << Name::TAG_BITS, 1 + Name::TAG_BITS, bits)?;
-        let last_list = list.map(|it| it as u8);
-        Ok(RetryRequest { asks, last_list })
+        let mut tag = || parse_optional(1 << Name::TAG_BITS, 1 + Name::TAG_BITS, bits);
+        let [last_list, list] = [tag()?, tag()?].map(|it| it.map(|it| it as u8));
+        Ok(RetryRequest {
+            asks,
+            last_list,
+            list,
+        })
     }
+}
+
+frame_without_fields! {
+    /// Says that the root of the list that it is sealed for has called for the voters' entries.
+    Summons
 }
 
 frame_without_fields! {

@@ -27,7 +27,7 @@ pub(crate) use cell::{
     Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
 };
 pub(crate) use crossings::{
-    Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, TextId, row_room,
+    Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, Summons, TextId, row_room,
 };
 pub use format::ACCEPTORS;
 pub(crate) use format::{Format, PASSES};

@@ -10,7 +10,7 @@ use crate::fence::Index;
 use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 
 const TAG: u32 = 16;
-const LIST_LEN: u32 = 6;
+const PLACE: u32 = 4;
 
 /// The most stations that one frame lists as down.
 const MOST_DOWN: usize = 24;
@@ -134,12 +134,16 @@ impl Frame for Down {
 /// A list of acceptors, as one relay knows it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NamedList {
-    /// From that relay to the root, by links that were heard, in tens of metres.
+    /// From that relay to the lead, by links that were heard, in tens of metres.
     pub distance: u16,
+    /// The place of the acceptor that the rows go to. That is the root, unless it has died since its summons.
+    pub lead: usize,
+    /// Whether the root's summons has gone out, so that voters may have entered under it.
+    pub is_summoned: bool,
     pub holdings: Holdings,
     /// A root with a bad antenna comes after all others, since its name might not reach everyone in time.
     pub is_weak: bool,
-    /// Whether an acceptor that pools its rows has had the last run's text.
+    /// Whether the root has had the last run's text.
     pub has_senior: bool,
     /// Each is one start of a station, so neither a later start nor a copy can act for it. The root is first.
     pub acceptors: Vec<Sign>,
@@ -158,8 +162,8 @@ impl Frame for Naming {
         Down::bits(format)
             + DISTANCE
             + Holdings::BITS
-            + LIST_LEN
-            + 2
+            + 2 * PLACE
+            + 3
             + ACCEPTORS as u32 * Sign::BITS
     }
 
@@ -169,7 +173,9 @@ impl Frame for Naming {
         let list = self.list.as_ref().unwrap_or(&empty);
         bits.put(list.distance.into(), DISTANCE);
         list.holdings.emit(bits);
-        bits.put(list.acceptors.len() as u64, LIST_LEN);
+        bits.put(list.acceptors.len() as u64, PLACE);
+        bits.put(list.lead as u64, PLACE);
+        bits.put(list.is_summoned.into(), 1);
         bits.put(list.has_senior.into(), 1);
         bits.put(list.is_weak.into(), 1);
         list.acceptors.iter().for_each(|it| it.emit(bits));
@@ -178,9 +184,10 @@ impl Frame for Naming {
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
         let down = Down::parse(format, bits)?;
         let (distance, holdings) = (bits.take(DISTANCE)? as u16, Holdings::parse(bits)?);
-        let len = bits.take(LIST_LEN)? as usize;
+        let (len, lead) = (bits.take(PLACE)? as usize, bits.take(PLACE)? as usize);
+        let is_summoned = bits.take_flag()?;
         let (has_senior, is_weak) = (bits.take_flag()?, bits.take_flag()?);
-        if len > ACCEPTORS {
+        if len > ACCEPTORS || lead >= len.max(1) {
             return Err(Malformed::OutOfRange);
         }
         let mut acceptors = Vec::with_capacity(len);
@@ -191,6 +198,8 @@ impl Frame for Naming {
         }
         let list = (len > 0).then_some(NamedList {
             distance,
+            lead,
+            is_summoned,
             holdings,
             is_weak,
             has_senior,

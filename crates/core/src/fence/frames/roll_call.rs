@@ -38,15 +38,13 @@ pub struct Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RollAnswer {
     pub reply: Reply,
-    /// Whether it has played the last run from its start, and had its text.
-    pub is_senior: bool,
     /// Its battery's level, or 0 for none.
     pub battery: u8,
 }
 
 impl Frame for RollAnswer {
     fn bits(_: &Format) -> u32 {
-        STEP + (STEP + 1) + HEADROOM + CHANGE + 3 + LEVEL
+        STEP + (STEP + 1) + HEADROOM + CHANGE + 2 + LEVEL
     }
 
     fn emit(&self, _: &Format, bits: &mut BitWriter) {
@@ -61,7 +59,6 @@ impl Frame for RollAnswer {
         );
         bits.put(reply.is_deaf.into(), 1);
         bits.put(reply.has_moved.into(), 1);
-        bits.put(self.is_senior.into(), 1);
         bits.put(self.battery.into(), LEVEL);
     }
 
@@ -79,7 +76,6 @@ impl Frame for RollAnswer {
         };
         Ok(RollAnswer {
             reply,
-            is_senior: bits.take_flag()?,
             battery: bits.take(LEVEL)? as u8,
         })
     }

@@ -155,14 +155,7 @@ fn roll_answer() {
         is_deaf: true,
         has_moved: false,
     };
-    pin(
-        RollAnswer {
-            reply,
-            is_senior: true,
-            battery: 19,
-        },
-        "51c3527502",
-    );
+    pin(RollAnswer { reply, battery: 19 }, "51c3523501");
     check(false, |_| {
         let headroom = prop_oneof![0..31u8, Just(u8::MAX)];
         let steps = (
@@ -170,25 +163,19 @@ fn roll_answer() {
             headroom,
             maybe(-MOST_CHANGE..=MOST_CHANGE),
         );
-        (steps, any::<[bool; 3]>(), 0..=21u8).prop_map(
-            |(steps, [is_deaf, has_moved, is_senior], battery)| {
-                let ((sent_at, cover), headroom, change) = steps;
-                let (sent_at, cover) = (Step(sent_at), cover.map(Step));
-                let reply = Reply {
-                    sent_at,
-                    cover,
-                    headroom,
-                    change,
-                    is_deaf,
-                    has_moved,
-                };
-                RollAnswer {
-                    reply,
-                    is_senior,
-                    battery,
-                }
-            },
-        )
+        (steps, any::<[bool; 2]>(), 0..=21u8).prop_map(|(steps, [is_deaf, has_moved], battery)| {
+            let ((sent_at, cover), headroom, change) = steps;
+            let (sent_at, cover) = (Step(sent_at), cover.map(Step));
+            let reply = Reply {
+                sent_at,
+                cover,
+                headroom,
+                change,
+                is_deaf,
+                has_moved,
+            };
+            RollAnswer { reply, battery }
+        })
     });
 }
 
@@ -253,7 +240,7 @@ fn holdings() -> impl Strategy<Value = Holdings> {
 
 fn namings(format: Format) -> impl Strategy<Value = Naming> {
     let list = (
-        any::<(u16, bool, bool)>(),
+        any::<(u16, bool, bool, bool, usize)>(),
         holdings(),
         vec(signs(format.stations), 1..=ACCEPTORS),
     );
@@ -262,6 +249,8 @@ fn namings(format: Format) -> impl Strategy<Value = Naming> {
         holdings,
         is_weak: head.1,
         has_senior: head.2,
+        is_summoned: head.3,
+        lead: head.4 % acceptors.len(),
         acceptors,
     });
     (downs(format), maybe(list)).prop_map(|(down, list)| Naming { down, list })
@@ -294,6 +283,8 @@ fn raises_and_the_naming_and_the_watch() {
         holdings: HOLDINGS,
         is_weak: true,
         has_senior: false,
+        is_summoned: true,
+        lead: 2,
         acceptors: [2, 0, 3].map(station).into(),
     };
     let naming = Naming {
@@ -305,12 +296,12 @@ fn raises_and_the_naming_and_the_watch() {
     pin(down, "3512000000800d00");
     pin(
         naming.clone(),
-        "3512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa0000000000000000000000000000\
+        "3512000000800d68245200000002de7d47aa4ed5874ed5b74ed50700000000000000000000000000\
          0000000000000000000000",
     );
     pin(
         RaiseAndNaming { raise, naming },
-        "0402000a05050000000000003512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa0000\
+        "0402000a05050000000000003512000000800d68245200000002de7d47aa4ed5874ed5b74ed50700\
          0000000000000000000000000000000000000000000000",
     );
     check(false, raises);
@@ -384,11 +375,16 @@ fn call_requests_and_invitations() {
 }
 
 #[test]
-fn frames_that_are_a_sign_and_at_most_a_byte() {
+fn frames_that_are_a_sign_and_little_else() {
     pin(Acknowledgement, "");
     pin(Decision, "");
-    let (asks, last_list) = (true, Some(63));
-    pin(RetryRequest { asks, last_list }, "81");
+    pin(Summons, "");
+    let request = RetryRequest {
+        asks: true,
+        last_list: Some(63),
+        list: Some(2),
+    };
+    pin(request, "8103");
     assert_eq!(
         Incoming::new(&FORMAT, &[0; 2]).err(),
         Some(Malformed::Truncated)
@@ -490,8 +486,9 @@ fn offers_and_locks() {
         Offer {
             merit: 0x0142,
             digest: DIGEST,
+            backers: 0x0603,
         },
-        "42011032547698badcfe",
+        "42011032547698badcfe0306",
     );
     pin(
         Locked {
@@ -501,7 +498,11 @@ fn offers_and_locks() {
         "1032547698badcfe0504",
     );
     check(false, |_| {
-        any::<(u16, u64)>().prop_map(|(merit, digest)| Offer { merit, digest })
+        (any::<(u16, u64)>(), 0..1u16 << ACCEPTORS).prop_map(|((merit, digest), backers)| Offer {
+            merit,
+            digest,
+            backers,
+        })
     });
     check(false, |_| {
         (any::<u64>(), 0..1u16 << ACCEPTORS)

@@ -29,6 +29,10 @@ const VOTER_ENTRIES: usize = 4;
 /// early contends again.
 const CONTESTS_A_REPORT: usize = 7;
 
+/// The rounds of a retry's naming, offers and locks. One link may be all that passes a flood, and a word then needs
+/// two rounds for the way there and back. With a tenth of all frames lost, twice as many fail once in 250.
+const RETRY_ROUNDS: usize = 4;
+
 /// Which contest is the [hail](Timetable::is_hail), and its rounds. A lone rover is heard in 99 of 100.
 const HAIL: usize = 1;
 const HAIL_ROUNDS: usize = 12;
@@ -80,10 +84,16 @@ impl Timetable {
         it.begin_with(beacon::least(shape, load));
         it.name_acceptors();
         it.take_entries();
-        it.gather();
-        it.choose_proposal(spread.pieces);
-        it.spread(spread);
+        match load.crosses_twice {
+            true => it.propose_with_retry(spread),
+            false => it.propose_once(spread),
+        }
         it.silence();
+        if load.crosses_twice && !load.is_window {
+            // The retry and the save have left a flood much time.
+            it.watch();
+            it.retry(|it| it.tell_absences(RETRY_ROUNDS));
+        }
         it.push::<frames::Count>(Stage::Count, sizing.tally_slots(it.format.pages()));
         it.push::<frames::Decision>(Stage::Decision, sizing.decision_slots());
         it.push::<frames::Delivery>(Stage::Delivery, budget.delivery);
@@ -125,56 +135,88 @@ impl Timetable {
         self.push::<frames::CellBlob>(Stage::Blobs, self.budget.blobs);
     }
 
-    /// With time for a retry, a quick play goes first. Otherwise the one play must do for any fault.
-    fn gather(&mut self) {
-        let (sizing, budget, bitmaps) = (
-            self.sizing,
-            self.budget,
-            VOTER_ENTRIES * self.format.pages(),
+    /// A quick attempt goes straight through, so that a flood finds nothing left half done for long. The retry is a
+    /// whole second attempt, which may have acceptors of its own.
+    fn propose_with_retry(&mut self, spread: SpreadSize) {
+        let (sizing, budget) = (self.sizing, self.budget);
+        let bitmaps = self.voters_bitmaps();
+        self.push::<frames::Gathered>(Stage::Gather, budget.gather[0]);
+        self.watch();
+        self.push::<frames::RetryRequest>(Stage::RetryRequests, sizing.flood());
+        self.push::<frames::Summons>(Stage::Summons, sizing.flood());
+        self.push::<frames::VoterEntries>(Stage::VoterEntries, sizing.quick_tally_slots(bitmaps));
+        self.choose_proposal(spread.pieces);
+        self.push::<frames::Piece>(Stage::Spread, spread.slots[0]);
+        self.watch();
+        // Each station that lacks the text asks for itself, so no request need go far.
+        self.push::<frames::RetryRequest>(Stage::RetryRequests, CYCLE / 2);
+        self.retry(|it| it.second_attempt(spread));
+    }
+
+    /// A detour has so few speakers that one more death can end it. So each crossing is played in legs, and each leg
+    /// follows a watch of its own.
+    fn second_attempt(&mut self, spread: SpreadSize) {
+        let (sizing, budget) = (self.sizing, self.budget);
+        let (rounds, more_legs) = (
+            RETRY_ROUNDS * sizing.shape.heartbeat_slots,
+            usize::from(self.load().has_long_retry),
         );
-        if self.load().crosses_twice {
-            self.push::<frames::VoterEntries>(
-                Stage::VoterEntries,
-                sizing.quick_tally_slots(bitmaps),
-            );
-            self.push::<frames::Gathered>(Stage::Gather, budget.gather[0]);
+        // The naming tells who is down too, and its detours need that from the start.
+        self.tell_absences(2);
+        self.push::<frames::Naming>(Stage::Naming, RETRY_ROUNDS * sizing.lap());
+        let entries = sizing.tally_slots(self.voters_bitmaps());
+        self.push::<frames::VoterEntries>(Stage::VoterEntries, entries);
+        self.push::<frames::Gathered>(Stage::Gather, budget.gather[1]);
+        for _ in 0..more_legs {
+            self.watch();
+            self.tell_absences(2);
+            self.push::<frames::Naming>(Stage::Naming, 2 * sizing.lap());
+            self.push::<frames::VoterEntries>(Stage::VoterEntries, entries);
+            self.push::<frames::Gathered>(Stage::Gather, budget.gather[1]);
         }
-        self.watch(sizing.flood());
-        self.retry(|it| {
-            it.push::<frames::VoterEntries>(Stage::VoterEntries, sizing.tally_slots(bitmaps));
-            it.push::<frames::Gathered>(Stage::Gather, budget.gather[1]);
-        });
-        // A flood may have taken the root in the retry's time.
-        if self.load().crosses_twice {
-            self.watch(0);
-        }
+        self.watch();
+        self.tell_absences(RETRY_ROUNDS);
         self.push::<frames::Gathered>(Stage::Pool, budget.pool);
+        self.push::<frames::Offer>(Stage::Offers, rounds);
+        self.push::<frames::Locked>(Stage::Locks, rounds);
+        self.push::<frames::Piece>(Stage::Launch, spread.pieces);
+        self.push::<frames::Piece>(Stage::Spread, spread.slots[1]);
+        for _ in 0..1 + more_legs {
+            self.watch();
+            self.tell_absences(RETRY_ROUNDS);
+            self.push::<frames::Piece>(Stage::Spread, spread.slots[1]);
+        }
+    }
+
+    /// With no time for a retry, the one attempt must do for any fault.
+    fn propose_once(&mut self, spread: SpreadSize) {
+        let entries = self.sizing.tally_slots(self.voters_bitmaps());
+        self.watch();
+        self.tell_absences(2);
+        self.push::<frames::VoterEntries>(Stage::VoterEntries, entries);
+        self.push::<frames::Gathered>(Stage::Gather, self.budget.gather[1]);
+        self.choose_proposal(spread.pieces);
+        // A window that a dead proposer loses costs only time, so it is launched once.
+        let again = if self.load().is_window {
+            1
+        } else {
+            spread.pieces
+        };
+        self.push::<frames::Piece>(Stage::Launch, again);
+        self.push::<frames::Piece>(Stage::Spread, spread.slots[1]);
+    }
+
+    fn voters_bitmaps(&self) -> usize {
+        VOTER_ENTRIES * self.format.pages()
     }
 
     /// A proposer that dies before the second offers is replaced in them. One that dies later has launched once.
     fn choose_proposal(&mut self, pieces: usize) {
+        self.push::<frames::Gathered>(Stage::Pool, self.budget.pool);
         self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
         self.push::<frames::Piece>(Stage::Launch, pieces);
         self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
         self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
-    }
-
-    fn spread(&mut self, size: SpreadSize) {
-        if self.load().crosses_twice {
-            self.push::<frames::Piece>(Stage::Spread, size.slots[0]);
-            // Each station that lacks the text asks for itself, so no request need go far.
-            self.watch(CYCLE / 2);
-        }
-        // A window that a dead proposer loses costs only time, so with no retries it is launched once.
-        let again = if self.load().is_window && !self.load().crosses_twice {
-            1
-        } else {
-            size.pieces
-        };
-        self.retry(|it| {
-            it.push::<frames::Piece>(Stage::Launch, again);
-            it.push::<frames::Piece>(Stage::Spread, size.slots[1]);
-        });
     }
 
     fn open_cells(&mut self) {
@@ -187,25 +229,22 @@ impl Timetable {
         self.push::<frames::Invitation>(Stage::Invitations, REPEATS * shape.echo_slots);
     }
 
-    /// One round shows a flood. Only after two has each station that is up a witness, so that none is taken for down.
-    /// So many slots of `requests` for the retry come between them.
-    fn watch(&mut self, requests: usize) {
-        let round = self.sizing.shape.heartbeat_slots;
-        self.push::<frames::Heard>(Stage::Watch, round);
-        if requests > 0 && self.load().crosses_twice {
-            self.push::<frames::RetryRequest>(Stage::RetryRequests, requests);
-        }
-        self.retry(|it| {
-            it.push::<frames::Heard>(Stage::Watch, round);
-            it.push::<frames::Down>(Stage::Watch, 2 * round);
-        });
+    /// One round shows a flood.
+    fn watch(&mut self) {
+        self.push::<frames::Heard>(Stage::Watch, self.sizing.shape.heartbeat_slots);
     }
 
-    /// Pushes blocks that are played only on request, if a quick play has gone before.
+    /// Only after a second round has each station that is up a witness, so that none is taken for down.
+    fn tell_absences(&mut self, rounds: usize) {
+        self.watch();
+        self.push::<frames::Down>(Stage::Absences, rounds * self.sizing.shape.heartbeat_slots);
+    }
+
+    /// Pushes blocks that are played only on request.
     fn retry(&mut self, push: impl FnOnce(&mut Self)) {
-        let (first, is_retry) = (self.blocks.len(), self.load().crosses_twice);
+        let first = self.blocks.len();
         push(self);
-        (self.blocks[first..].iter_mut()).for_each(|it| it.is_retry = is_retry);
+        (self.blocks[first..].iter_mut()).for_each(|it| it.is_retry = true);
     }
 
     /// A station that was away changes over in the second silence, and so takes part in this run.
@@ -352,6 +391,27 @@ impl Timetable {
         index.expect("a stage of every run")
     }
 
+    /// Whether `block` is the first round of a watch. The second is the one before the absences.
+    pub(crate) fn begins_watch(&self, block: &Block) -> bool {
+        block.stage == Stage::Watch && self.blocks[block.index + 1].stage != Stage::Absences
+    }
+
+    /// The slots of a round in which each station has its own, and of the waves that then take its word to everyone.
+    pub(crate) fn lap(&self) -> usize {
+        self.sizing.lap()
+    }
+
+    /// The index of the last naming in which a station may take another list. Later ones only mend the ways.
+    pub(crate) fn last_naming(&self) -> usize {
+        let namings = self.blocks.iter().filter(|it| it.stage == Stage::Naming);
+        namings.take(2).last().expect("every run has one").index
+    }
+
+    /// Whether `block` is of the first of two attempts.
+    pub(crate) fn is_quick(&self, block: &Block) -> bool {
+        self.load().crosses_twice && !block.is_retry
+    }
+
     /// The pieces that every proposal is padded to.
     pub(crate) fn text_pieces(&self) -> usize {
         self.first(Stage::Launch).slots
@@ -383,7 +443,7 @@ impl Timetable {
 
     /// Whether rows have had their time by this slot of a `block` of the gather, so many `reaches` from the root.
     pub(crate) fn rows_have_passed(&self, block: &Block, offset: usize, reaches: f64) -> bool {
-        let rows = self.budget.rows[usize::from(block.index == self.last(Stage::Gather))];
+        let rows = self.budget.rows[usize::from(!self.is_quick(block))];
         offset + (SLOTS_A_HOP as f64 * reaches) as usize >= rows
     }
 

@@ -278,6 +278,11 @@ impl Layout {
         self.slotting().depths_m.iter().copied().fold(1.0, f64::max)
     }
 
+    /// Whether the waves of both sides reach `station`, so that it would do as a root.
+    pub(crate) fn is_near_centre(&self, station: Index) -> bool {
+        self.slotting().depths_m[usize::from(station)] <= self.fence.design.reach_m / 2.0
+    }
+
     /// 0 at the centre, and higher further out.
     pub fn rank(&self, station: Index) -> u16 {
         self.slotting().ranks[usize::from(station)]

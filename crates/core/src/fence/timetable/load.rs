@@ -36,6 +36,8 @@ pub struct Load {
     /// watch. A flood that breaks the first has a detour in the second. None can part a fence so short that no
     /// two of its stations share a slot of the watch.
     pub crosses_twice: bool,
+    /// Whether the retry has time for a detour that hangs on one link.
+    pub has_long_retry: bool,
     /// Whether a long state and an announcement, which seldom meet, have time side by side. A proposal then also has
     /// room to lack a state for one run.
     pub is_roomy: bool,
@@ -79,6 +81,7 @@ impl Load {
             state_len: lengths.state,
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
             crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
+            has_long_retry: false,
             is_roomy: false,
             fetch_displaces_rows: false,
             has_time_for_urgent: false,

@@ -191,6 +191,10 @@ impl Sizing {
         3 * self.shape.crossing / 2 + SLOTS_A_TURN
     }
 
+    pub fn lap(&self) -> usize {
+        self.shape.heartbeat_slots + self.flood()
+    }
+
     pub fn contest_for(&self, crowd: f64) -> Law {
         let ceiling = (SPEAKERS / crowd).min(1.0);
         Law::contest(self.load.rovers as u32, self.shape.callers as u32, ceiling)

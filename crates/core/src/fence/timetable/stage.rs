@@ -39,10 +39,14 @@ pub enum Stage {
     /// Admitted rovers hand over what is too long for an entry.
     #[serde(rename = "parcels")]
     Blobs,
-    /// Fixed stations find out which of them have failed since the roll call, and tell each other.
+    /// Fixed stations find out which of them have failed since the roll call.
     Watch,
+    /// They tell each other.
+    Absences,
     /// Those that have seen a fault ask for the [retry](Block::is_retry) that follows, and others pass that on.
     RetryRequests,
+    /// A root that has heard no request calls for the voters' entries, and that travels to everyone.
+    Summons,
     /// Each fixed station says which snapshot it holds, and that travels to the acceptors.
     VoterEntries,
     /// So do the rovers' entries, and any snapshot that the acceptors lack.
@@ -93,13 +97,12 @@ impl Stage {
     pub(crate) fn binding(self) -> Binding {
         use Stage::*;
         match self {
-            Contest | Echoes | Reports | Blobs | VoterEntries | Gather | Pool | Offers | Locks => {
-                Binding::Acceptors
-            }
+            Contest | Echoes | Reports | Blobs | Summons | VoterEntries | Gather | Pool
+            | Offers | Locks => Binding::Acceptors,
             Count | Decision => Binding::Proposal,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Watch | RetryRequests | Launch | Spread
-            | Delivery | Beacon => Binding::Nothing,
+            | Acknowledgements | Invitations | Watch | Absences | RetryRequests | Launch
+            | Spread | Delivery | Beacon => Binding::Nothing,
         }
     }
 
@@ -146,23 +149,13 @@ impl Block {
         self.stage.frame_len(self.body_len)
     }
 
-    /// Whether it is the first of a watch's three blocks. In two, stations say whom they have heard.
-    pub(crate) fn begins_watch(&self) -> bool {
-        self.stage == Stage::Watch && self.nth.is_multiple_of(3)
-    }
-
-    /// Whether it is the last, in which they say who is down.
-    pub(crate) fn ends_watch(&self) -> bool {
-        self.stage == Stage::Watch && self.nth % 3 == 2
-    }
-
     /// Whether its frames are the same wherever the rovers are, and so may open at every station.
     pub(crate) fn is_common(&self) -> bool {
         use Stage::*;
         match self.stage {
             RollCall | Verdicts | Raises | Naming | Acknowledgements | Invitations | Watch
-            | RetryRequests | VoterEntries | Offers | Locks | Launch | Spread | Count
-            | Decision => true,
+            | Absences | RetryRequests | Summons | VoterEntries | Offers | Locks | Launch
+            | Spread | Count | Decision => true,
             // So that no station agrees to call without the cell's draws.
             CallRequests => false,
             Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Delivery

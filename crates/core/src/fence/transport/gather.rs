@@ -96,6 +96,13 @@ impl Gather {
         self.mark(rover.into(), i32::MAX);
     }
 
+    /// For another root, which has another announcement.
+    pub(super) fn forget_holders(&mut self) {
+        for rover in 0..self.numbers.rovers {
+            (self.rows.get_mut(rover).into_iter()).for_each(|it| it.is_holder = false);
+        }
+    }
+
     pub(super) fn holders(&self) -> impl Iterator<Item = usize> {
         let rows = self.rows.range(0..self.numbers.rovers);
         rows.filter_map(|(rover, it)| it.is_holder.then_some(rover))

@@ -5,6 +5,8 @@
 //! 2. An acceptor locks one draft, and a text is sent once most of the list has locked it.
 //! 3. An acceptor is one start of a station. So one that has forgotten its lock is no acceptor.
 
+use core::cmp::Ordering;
+
 use crate::fence::frames::{Locked, Offer};
 
 /// One acceptor's part.
@@ -39,15 +41,31 @@ impl Lock {
         }
     }
 
-    /// Begins a block of offers. One that was heard in the last may have died since.
+    /// Begins a block of offers. One that was heard in the last may have died since. But a draft that is locked
+    /// already beats any other, or the list would be split.
     pub fn forget_offers(&mut self) {
-        assert!(self.locked.is_none(), "the offers come before the locks");
-        self.best = None;
+        self.best = (self.locked).map(|it| Offer {
+            merit: u16::MAX,
+            digest: it.digest,
+            backers: self.own,
+        });
     }
 
     /// Takes its own draft, or one that another acceptor knows of.
     pub fn offer(&mut self, offer: Offer) {
-        self.best = self.best.max(Some(offer));
+        let best = self.best.get_or_insert(offer);
+        match (offer.merit, offer.digest).cmp(&(best.merit, best.digest)) {
+            Ordering::Greater => *best = offer,
+            Ordering::Equal => best.backers |= offer.backers,
+            Ordering::Less => {}
+        }
+        best.backers |= self.own;
+    }
+
+    /// Whether two thirds of the list have heard of the best draft. Otherwise a flood may have parted them.
+    pub fn is_backed(&self) -> bool {
+        let least = self.acceptors - self.acceptors / 3;
+        (self.best).is_some_and(|it| it.backers.count_ones() >= least.into())
     }
 
     /// What it says in the offers.

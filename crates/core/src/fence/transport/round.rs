@@ -215,6 +215,10 @@ impl Round {
                         relay_state.take_blobs(relay);
                     }
                     relay.begin(&block, relay_state);
+                    // The retry may have other acceptors.
+                    if block.stage == Stage::Gather && block.is_retry {
+                        relay_state.offer(relay);
+                    }
                 } else {
                     relay.begin(&block, &Sorter(self.timetable.load()));
                 }

@@ -148,8 +148,8 @@ impl Rover {
             Delivery => self.awaits_delivery,
             Beacon => self.may_lack_epoch,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Reports | Watch | RetryRequests | Gather | Pool | Offers
-            | Locks | Launch | VoterEntries | Count => false,
+            | Acknowledgements | Reports | Watch | Absences | RetryRequests | Summons | Gather
+            | Pool | Offers | Locks | Launch | VoterEntries | Count => false,
         };
         debug_assert!(!listens || block.stage.is_for_rovers());
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
@@ -289,9 +289,9 @@ impl Rover {
             Contest => out.emit(&self.entry_for(self.listener_at(offset)?)?),
             Blobs => out.emit(self.blobs.get(&offset)?),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Echoes | Reports | Watch | RetryRequests
-            | Gather | Pool | Offers | Locks | Launch | Spread | VoterEntries | Count
-            | Decision | Delivery | Beacon => None,
+            | Acknowledgements | Invitations | Echoes | Reports | Watch | Absences
+            | RetryRequests | Summons | Gather | Pool | Offers | Locks | Launch | Spread
+            | VoterEntries | Count | Decision | Delivery | Beacon => None,
         }
     }
 
@@ -320,8 +320,8 @@ impl Rover {
                 self.blob_buffer.hear(blob, None, true);
             }
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Contest | Reports | Blobs | Watch | RetryRequests | Gather
-            | Pool | Offers | Locks | Launch | VoterEntries | Count | Beacon => {
+            | Acknowledgements | Contest | Reports | Blobs | Watch | Absences | RetryRequests
+            | Summons | Gather | Pool | Offers | Locks | Launch | VoterEntries | Count | Beacon => {
                 return Err(Discard::Unexpected);
             }
         }

@@ -113,6 +113,11 @@ impl Spread {
         self.text.is_none() || has_rovers && self.sums_heard < self.blob.pieces() + SPARE_SUMS
     }
 
+    /// Whether it has met the text of its own acceptors, which have then nothing left to choose.
+    pub fn follows_own_list(&self) -> bool {
+        (self.followed).is_some_and(|it| Some(it.list) == self.own_list)
+    }
+
     /// The tag of the acceptors whose text it holds whole.
     pub fn whole_list(&self) -> Option<u8> {
         Some(self.text.as_ref().and(self.followed)?.list)

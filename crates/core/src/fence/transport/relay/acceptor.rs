@@ -11,7 +11,7 @@ use super::naming::AcceptorList;
 use crate::fence::Index;
 use crate::fence::access::Appointment;
 use crate::fence::frames::{ACCEPTORS, Offer};
-use crate::fence::timetable::{POOLERS, Stage};
+use crate::fence::timetable::{CYCLE, POOLERS, Stage};
 use crate::snapshot::hash;
 
 /// The grades of how well an acceptor has heard. Of one grade, the earliest on the list is the proposer.
@@ -28,8 +28,9 @@ pub(super) struct Acceptor {
     pub asks: bool,
     /// None for a forwarder, which neither drafts nor locks.
     merit: Option<u16>,
-    /// After its digest, which a lock and a vote name.
-    draft: Option<(u64, Text)>,
+    /// One for each attempt, after its digest, which a lock and a vote name.
+    drafts: Vec<(u64, Text)>,
+    has_drafted: bool,
 }
 
 impl Acceptor {
@@ -41,7 +42,7 @@ impl Acceptor {
         list: &AcceptorList,
         down: &[Index],
         watch: &Hearsay,
-        (frames_heard, has_retried): (usize, bool),
+        (frames_heard, is_retry): (usize, bool),
         lags: bool,
     ) -> Option<Acceptor> {
         let (layout, acceptors) = (&context.layout, &list.listed.acceptors);
@@ -62,24 +63,26 @@ impl Acceptor {
         };
         let speakers = Vec::from_iter(stations.iter().map(|&it| speaker(it?)));
         let is_own = |it: &Option<Index>| *it == Some(context.station);
-        let first = speakers
-            .iter()
-            .position(is_own)
+        // In a retry every station passes offers and locks on.
+        let first = (speakers.iter().position(is_own))
+            .or(is_retry.then_some(speakers.len()))
             .filter(|_| !context.is_barred)?;
         let place_among_live = BTreeSet::from_iter(speakers[..first].iter().flatten()).len();
         let blocks = context.timetable.blocks().iter();
-        let played = blocks.filter(|it| it.stage == Stage::Gather && (has_retried || !it.is_retry));
-        let slots: usize = played.map(|it| it.slots).sum();
-        // Any detour leads to the root and from it. So after a retry that proposes, unless it has heard next to nothing.
-        let heard = match has_retried {
-            true => MERITS * usize::from(2 * MERITS * frames_heard >= slots),
-            false => MERITS * frames_heard / slots,
+        let mut played = blocks.filter(|it| it.stage == Stage::Gather && it.is_retry == is_retry);
+        let slots = played.next().expect("each attempt has a gather").slots;
+        // The rows go to the lead, so that proposes unless it has heard less than the waves bring from one side.
+        // A detour brings far less.
+        let due = match is_retry {
+            true => slots / (2 * MERITS),
+            false => slots * layout.shape().pace / (2 * CYCLE),
         };
+        let heard = MERITS.min(MERITS * frames_heard / due.max(1));
         // The detour round a flooded root leads to the first that is up. So that one proposes, and has the pool.
-        let is_rootless = has_gap && !is_up(&list.root);
+        let is_rootless = has_gap && !is_up(&list.root) && list.listed.lead == 0;
         let is_first = stations.iter().flatten().find(|it| is_up(it)) == Some(&context.station);
         let grade = heard * usize::from(!is_rootless)
-            + MERITS / 2 * usize::from(context.carryover.is_senior());
+            + MERITS / 2 * usize::from(context.carryover.is_senior() && list.listed.has_senior);
         // Only those that pool their rows are sure to have all.
         let grade = if place_among_live < POOLERS {
             grade
@@ -92,29 +95,62 @@ impl Acceptor {
             asks: is_first || !is_rootless,
             appointment: Appointment {
                 places: (speakers.iter()).rfold(0, |bits, it| bits << 1 | u16::from(is_own(it))),
-                place_among_live,
+                place_among_live: match first < speakers.len() {
+                    true => place_among_live,
+                    false => usize::MAX,
+                },
             },
             lock: match place {
                 Some(place) => Lock::new(place, acceptors.len()),
                 None => Lock::of_forwarder(acceptors.len()),
             },
             merit: place.map(|place| ((grade + 1) * ACCEPTORS - 1 - place) as u16),
-            draft: None,
+            drafts: Vec::new(),
+            has_drafted: false,
         })
+    }
+
+    /// The same in the retry of a run in which it was the `earlier`.
+    pub fn after(self, earlier: Option<Acceptor>) -> Acceptor {
+        match earlier {
+            Some(Acceptor { lock, drafts, .. }) => Acceptor {
+                lock,
+                drafts,
+                ..self
+            },
+            None => self,
+        }
     }
 
     /// Begins a block of offers.
     pub fn offer(&mut self, context: &Context, draft: impl FnOnce() -> Text) {
         self.lock.forget_offers();
-        if let Some(merit) = self.merit {
-            let signed = |text: Text| (hash(&(context.sign, &text)), text);
-            let digest = self.draft.get_or_insert_with(|| signed(draft())).0;
-            self.lock.offer(Offer { merit, digest });
+        let Some(merit) = self.merit else { return };
+        if !core::mem::replace(&mut self.has_drafted, true) {
+            let text = draft();
+            // Whether a second is the same as the first depends on the rovers, so that must not show.
+            let digest = hash(&(context.sign, self.drafts.len(), &text));
+            self.drafts.push((digest, text));
         }
+        let digest = self.draft_digest().expect("it has just drafted");
+        self.lock.offer(Offer {
+            merit,
+            digest,
+            backers: 0,
+        });
     }
 
+    /// That of its latest.
     pub fn draft_digest(&self) -> Option<u64> {
-        self.draft.as_ref().map(|it| it.0)
+        self.drafts.last().map(|it| it.0)
+    }
+
+    fn own(&self, digest: Option<u64>) -> Option<&(u64, Text)> {
+        self.drafts.iter().find(|it| Some(it.0) == digest)
+    }
+
+    pub fn is_chosen(&self) -> bool {
+        self.own(self.lock.chosen()).is_some()
     }
 
     /// Readies the `spread` for a launch. Returns whether this is the proposer.
@@ -123,8 +159,7 @@ impl Acceptor {
             !context.is_barred,
             "an earlier start may have locked another draft"
         );
-        let is_best = self.lock.best().map(|it| it.merit) == self.merit;
-        let own = self.draft.as_ref().filter(|_| is_best);
+        let own = self.own((self.lock.chosen()).or(self.lock.best().map(|it| it.digest)));
         own.inspect(|it| spread.hold_draft((it.0, &it.1), &context.timetable));
         self.lock.chosen().inspect(|&it| spread.choose(it));
         own.is_some()

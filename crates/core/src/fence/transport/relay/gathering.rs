@@ -64,6 +64,11 @@ impl Gathering {
     /// Begins the gather's retry.
     pub fn recall(&mut self, route: Route) {
         self.rows.recall(route.distance);
+        self.frames_heard = 0;
+    }
+
+    pub fn forget_holders(&mut self) {
+        self.rows.forget_holders();
     }
 
     pub fn frame(&self, route: Route, offset: usize) -> Gathered {
@@ -140,7 +145,7 @@ impl Gathering {
             // A listener's first turns may be all that its rows have.
             (block.stage == Stage::Gather && turn.front < u16::MAX).then_some(())?;
             let fetch = route.context.timetable.budget().fetch;
-            let is_full = block.index == route.context.timetable.last(Stage::Gather);
+            let is_full = !route.context.timetable.is_quick(block);
             // No relay may ask for a retry on its snapshot's account. So in case none comes, the snapshot takes the
             // rows' time in the quick play: near the root at once, and from afar in the second run.
             let is_near = is_full || turn.is_central;

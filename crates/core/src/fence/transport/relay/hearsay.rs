@@ -1,9 +1,11 @@
 //! Which links work both ways. A relay takes a name over no other, or its rovers would enter under a
 //! root that cannot hear them. Each watch finds this out afresh.
 
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use super::context::Context;
+use super::route::Route;
 use crate::Discard;
 use crate::fence::Index;
 use crate::fence::access::RollCall;
@@ -23,6 +25,12 @@ pub(super) struct Hearsay {
     /// Those that it has heard in the watch, and those that they had.
     heard_of: Vec<Index>,
     listeners: Vec<HeardListener>,
+    /// The starts that it has heard in the watch.
+    watchers: BTreeMap<Index, Sign>,
+    /// The stations that it has heard in a retry.
+    retriers: BTreeSet<Index>,
+    /// Whether this watch is all within a retry. Any other station is then asleep, and not down.
+    is_in_retry: bool,
 }
 
 /// One whose verdict has arrived.
@@ -43,7 +51,18 @@ impl Hearsay {
             hearers: vec![station],
             heard_of: Vec::new(),
             listeners: Vec::new(),
+            watchers: BTreeMap::new(),
+            retriers: BTreeSet::new(),
+            is_in_retry: false,
         }
+    }
+
+    pub fn begin_watch(&mut self, station: Index, is_in_retry: bool) {
+        *self = Hearsay {
+            retriers: core::mem::take(&mut self.retriers),
+            is_in_retry,
+            ..Hearsay::new(station)
+        };
     }
 
     pub fn heard(&self) -> Heard {
@@ -81,7 +100,20 @@ impl Hearsay {
         self.listeners.push(listener);
     }
 
-    pub fn hear_heard(&mut self, context: &Context, from: Index, heard: Heard) {
+    /// Those of the watch with which it has a link both ways.
+    pub fn partners(&self) -> impl Iterator<Item = (Index, Sign)> + Clone {
+        let watchers = self
+            .watchers
+            .iter()
+            .map(|(&station, &sign)| (station, sign));
+        watchers.filter(|it| self.hearers.contains(&it.0))
+    }
+
+    pub fn hear_heard(&mut self, route: Route, (from, sign): (Index, Sign), heard: Heard) {
+        let context = route.context;
+        self.retriers.extend(route.block.is_retry.then_some(from));
+        self.note(context, from);
+        self.watchers.insert(from, sign);
         let links = context.layout.links(from).iter().enumerate();
         let up = links.filter(|it| heard.stations & Heard::bit(it.0) != 0);
         for it in up.map(|it| *it.1).chain([from]) {
@@ -109,7 +141,8 @@ impl Hearsay {
 
     /// Those of which the watch has had no word so far, and whether that shows a flood.
     pub fn silent(&self, roll_call: &RollCall) -> (Vec<Index>, bool) {
-        let silent = roll_call.silent(&self.heard_of, self.speakers.len());
+        let mut silent = roll_call.silent(&self.heard_of, self.speakers.len());
+        silent.retain(|it| !self.is_in_retry || self.retriers.contains(it));
         let is_flood = roll_call.is_flood(&silent);
         (silent, is_flood)
     }

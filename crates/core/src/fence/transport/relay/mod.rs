@@ -72,9 +72,10 @@ pub struct Relay {
     scheduler: RelayScheduler,
     roll: Roll,
     hearsay: Hearsay,
-    /// As the last watch left it.
-    last_watch: Hearsay,
+    retry: Retry,
     naming: BestList,
+    /// That of the root whose announcement the rows' marks speak of.
+    marked_announcement: Option<u16>,
     cell: Cell,
     gathering: Gathering,
     acceptor: Option<Acceptor>,
@@ -86,6 +87,21 @@ pub struct Relay {
     entries: Tally,
     votes: Tally,
     is_decided: bool,
+}
+
+/// How much of the coming retry a relay plays.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Retry {
+    Unasked,
+    Asked,
+}
+
+impl Retry {
+    fn ask_if(&mut self, has_fault: bool) {
+        if has_fault {
+            *self = Retry::Asked;
+        }
+    }
 }
 
 /// What one fixed station has entered.
@@ -141,8 +157,9 @@ impl Relay {
             ),
             roll: Roll::new(link_estimates),
             hearsay: Hearsay::new(station),
-            last_watch: Hearsay::new(station),
+            retry: Retry::Unasked,
             naming: BestList::default(),
+            marked_announcement: None,
             cell: Cell::new(&context),
             gathering: Gathering::new(&context),
             acceptor: None,
@@ -174,21 +191,17 @@ impl Relay {
         }
         self.block = *block;
         self.scheduler.begin(block);
+        self.settle_list();
         let (context, route) = (&self.context, route!(self));
-        if block.index > context.timetable.last(Naming) && self.naming.close() {
-            self.spread = spread::Spread::under(self.naming.outcome().map(|it| it.name.tag()));
-        }
-        let ends_watch = context.timetable.blocks()[block.index - 1].ends_watch();
-        if ends_watch || block.stage == VoterEntries {
-            let acceptors = self.naming.outcome().map(|it| it.stations(context));
-            (self.scheduler).take_turns(
-                &context.timetable,
-                &acceptors.unwrap_or_default(),
-                &self.hearsay.speakers,
-            );
-        }
-        if ends_watch {
-            self.last_watch = core::mem::replace(&mut self.hearsay, Hearsay::new(context.station));
+        let timetable = &context.timetable;
+        let follows_absences = timetable.blocks()[block.index - 1].stage == Absences;
+        let is_played = !block.is_retry || self.retry == Retry::Asked;
+        if is_played && (follows_absences || matches!(block.stage, Naming | VoterEntries | Gather))
+        {
+            let list = self.naming.best().filter(|_| block.stage != Naming);
+            let acceptors = list.map(|it| it.stations(context)).unwrap_or_default();
+            let lead = list.map_or(0, |it| it.listed.lead);
+            (self.scheduler).take_turns(timetable, (&acceptors, lead), &self.hearsay.speakers);
         }
         let is_again = block.nth > 0;
         match block.stage {
@@ -199,9 +212,11 @@ impl Relay {
                     .conclude(context, scheduler, hearsay, self.announcement);
                 self.naming.consider(own);
             }
-            Naming => self
-                .scheduler
-                .take_turns(&context.timetable, &[], &self.hearsay.speakers),
+            Naming if block.is_retry && self.retry == Retry::Asked => {
+                let own = (self.roll).list_again(context, &self.hearsay, self.announcement);
+                self.naming.reopen(own);
+                (self.naming).offer_to_lead(context, &self.scheduler.roll_call().down());
+            }
             Invitations => {
                 self.hearsay = Hearsay::new(context.station);
                 (self
@@ -210,11 +225,17 @@ impl Relay {
                 .inspect(|&it| self.gathering.add_attendee(context, it));
             }
             Echoes => self.cell.begin_echoes(context, block),
-            Watch if !block.begins_watch() => {
+            Watch if timetable.begins_watch(block) => {
+                self.hearsay.begin_watch(context.station, block.is_retry);
+                if block.index > timetable.last(Spread) {
+                    self.retry = Retry::Unasked;
+                }
+            }
+            Watch | Absences => {
                 let (silent, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
-                self.scheduler.retries |= is_flood && block.is_retry;
+                self.retry.ask_if(is_flood && block.is_retry);
                 // A detour has so few speakers that it must do without each one that has died.
-                if block.ends_watch() && (is_flood || self.scheduler.retries) {
+                if block.stage == Absences && (is_flood || self.retry == Retry::Asked) {
                     (silent.into_iter())
                         .for_each(|it| self.scheduler.roll_call_mut().hear_down(it));
                 }
@@ -222,59 +243,55 @@ impl Relay {
             RetryRequests => {
                 let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
                 self.last_list.take_if(|_| is_again);
+                let has_rovers = context.layout.colour(context.station).is_some();
                 let lacks = self.naming.outcome().is_some_and(|list| match is_again {
                     false => context.carryover.has_past && !list.listed.has_senior,
-                    true => self
-                        .spread
-                        .is_short(context.layout.colour(context.station).is_some()),
+                    true => self.spread.is_short(has_rovers),
                 });
-                self.scheduler.retries = is_flood || lacks || self.scheduler.is_beside_a_gap();
+                self.retry = Retry::Unasked;
+                (self.retry).ask_if(is_flood || lacks || self.scheduler.is_beside_a_gap());
             }
-            VoterEntries => {
-                if let Some(entry) = self.entry.filter(|_| self.naming.outcome().is_some()) {
-                    assert!(!context.is_barred, "it may have entered under another list");
-                    // A root that has missed the announcement must not hold up its commit.
-                    let root_lacks = self
-                        .acceptors_holdings()
-                        .is_some_and(|it| it.announcement == 0);
-                    let holds = self.is_holder() || root_lacks && self.announcement.tag != 0;
-                    (self.entries).sign(
-                        context,
-                        entry << 1 | u64::from(holds && !self.announcement.lacks_keys),
-                    );
+            Summons => {
+                let is_up = |&it: &Index| it == context.station || self.hearsay.has_word_of(it);
+                let acceptors = self.naming.outcome().map(|it| it.stations(context));
+                let first = acceptors.and_then(|it| it.into_iter().flatten().find(is_up));
+                // One that has slept through the watch knows of no fault.
+                let is_calm = self.retry == Retry::Unasked && self.hearsay.has_hearers();
+                if first == Some(context.station) && is_calm {
+                    self.naming.bind();
                 }
             }
-            Gather if is_again && self.scheduler.retries => self.gathering.recall(route),
-            Pool => {
-                let heard = (self.gathering.frames_heard(), self.scheduler.retries);
-                self.acceptor = (self.naming.outcome()).and_then(|list| {
-                    Acceptor::appoint(
-                        context,
-                        list,
-                        &self.scheduler.roll_call().down(),
-                        &self.last_watch,
-                        heard,
-                        self.announcement.lags,
-                    )
+            VoterEntries => self.sign_entry(),
+            Gather if block.is_retry && self.retry == Retry::Asked => self.gathering.recall(route),
+            Pool if !block.is_retry || self.plays_retry() => {
+                let heard = (self.gathering.frames_heard(), block.is_retry);
+                let (down, lags) = (self.scheduler.roll_call().down(), self.announcement.lags);
+                let acceptor = (self.naming.bound()).and_then(|list| {
+                    Acceptor::appoint(context, list, &down, &self.hearsay, heard, lags)
                 });
+                self.acceptor = acceptor.map(|it| it.after(self.acceptor.take()));
                 self.scheduler
                     .appoint(self.acceptor.as_ref().map(|it| it.appointment));
             }
-            Offers => {
+            Offers if !block.is_retry || self.plays_retry() => {
                 let entries = self.entries();
                 let draft = || drafter.draft(&entries, self.gathering.rows());
                 self.acceptor
                     .iter_mut()
                     .for_each(|it| it.offer(context, draft));
             }
-            Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
+            Locks if !block.is_retry || self.plays_retry() => {
+                // A list that locks two drafts is of no use to the retry.
+                let is_last = block.index == timetable.last(Locks);
+                let acceptor = (self.acceptor.as_mut()).filter(|it| is_last || it.lock.is_backed());
+                acceptor.into_iter().for_each(|it| it.lock.lock());
+            }
             Launch => {
                 let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread);
                 let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
                 // One whose draft has lost, or that has a list of its own, would only jam the retry.
-                let is_chosen = |it: &Acceptor| it.lock.chosen() == it.draft_digest();
                 (self.scheduler)
-                    .set_proposer(acceptor.is_some_and(|it| !block.is_retry || is_chosen(it)));
+                    .set_proposer(acceptor.is_some_and(|it| !block.is_retry || it.is_chosen()));
             }
             Spread if is_again => self.spread.recall(),
             Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
@@ -283,8 +300,57 @@ impl Relay {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
                 self.is_decided = self.spread.proposal().is_some_and(is_quorum);
             }
-            Gossip | Silence | RollCall | Verdicts | Raises | CallRequests | Acknowledgements
-            | Contest | Reports | Blobs | Watch | Gather | Count | Beacon => {}
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Contest | Reports | Blobs | Gather | Pool | Offers | Locks
+            | Count | Beacon => {}
+        }
+        self.scheduler.retries = self.plays_retry();
+    }
+
+    /// Whether it takes part in the block under way, if that is of a retry.
+    fn plays_retry(&self) -> bool {
+        let chooses = matches!(
+            self.block.stage,
+            VoterEntries | Gather | Pool | Offers | Locks
+        );
+        self.retry == Retry::Asked && !(chooses && self.spread.follows_own_list())
+    }
+
+    /// Ends any naming that is over. After the last, no summons is needed.
+    fn settle_list(&mut self) {
+        let (timetable, index) = (&self.context.timetable, self.block.index);
+        if index <= timetable.first(Naming).index || self.block.stage == Naming {
+            return;
+        }
+        if self.naming.close() {
+            let list = self.naming.outcome();
+            self.spread = spread::Spread::under(list.map(|it| it.name.tag()));
+            let announcement = list.map(|it| it.listed.holdings.announcement);
+            if core::mem::replace(&mut self.marked_announcement, announcement) != announcement {
+                self.gathering.forget_holders();
+            }
+        }
+        if index > timetable.last_naming() {
+            self.naming.bind();
+        }
+    }
+
+    /// Makes its entry as a voter, if it is bound to a list.
+    fn sign_entry(&mut self) {
+        if let Some(entry) = self.entry.filter(|_| self.naming.bound().is_some()) {
+            assert!(
+                !self.context.is_barred,
+                "it may have entered under another list"
+            );
+            // A root that has missed the announcement must not hold up its commit.
+            let root_lacks = self
+                .acceptors_holdings()
+                .is_some_and(|it| it.announcement == 0);
+            let holds = self.is_holder() || root_lacks && self.announcement.tag != 0;
+            (self.entries).sign(
+                &self.context,
+                entry << 1 | u64::from(holds && !self.announcement.lacks_keys),
+            );
         }
     }
 
@@ -333,12 +399,14 @@ impl Relay {
                 scheduler,
             )),
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
-            Watch if !block.ends_watch() => out.emit(&self.hearsay.heard()),
-            Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
+            Watch => out.emit(&self.hearsay.heard()),
+            Absences => out.emit(&self.hearsay.down(scheduler.roll_call())),
             RetryRequests => out.emit(&frames::RetryRequest {
-                asks: scheduler.retries,
+                asks: self.retry == Retry::Asked,
                 last_list: self.last_list,
+                list: self.naming.outcome().map(|it| it.name.tag()),
             }),
+            Summons => out.emit(&self.naming.bound().map(|_| frames::Summons)?),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
             Pool if block.asker(offset).is_some() && !self.acceptor.as_ref()?.asks => None,
             Pool if block.asker(offset).is_some() => {
@@ -381,8 +449,8 @@ impl Relay {
             Count => self.votes.note_sent(route, offset),
             Delivery => self.gathering.note_delivered(route, offset),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Invitations | Contest | Blobs | Watch | RetryRequests | Offers
-            | Locks | Launch | Decision | Beacon => {}
+            | Acknowledgements | Invitations | Contest | Blobs | Watch | Absences
+            | RetryRequests | Summons | Offers | Locks | Launch | Decision | Beacon => {}
         }
     }
 
@@ -450,21 +518,22 @@ impl Relay {
                 let frames::CellBlob { blob } = frame.parse()?;
                 self.gathering.blobs.hear(blob, None, false);
             }
-            Watch if !block.ends_watch() => {
-                let (from, heard) = (station?, frame.parse()?);
-                self.hearsay.note(context, from);
-                self.hearsay.hear_heard(context, from, heard);
-            }
-            Watch => {
-                let (from, down) = (station?, frame.parse()?);
-                self.hearsay.note(context, from);
+            Watch => (self.hearsay).hear_heard(route, (station?, sign), frame.parse()?),
+            Absences => {
+                let (from, down): (_, frames::Down) = (station?, frame.parse()?);
+                self.hearsay.hear_heard(route, (from, sign), down.heard);
                 (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
             }
             RetryRequests => {
-                let frames::RetryRequest { asks, last_list } = frame.parse()?;
+                let request: frames::RetryRequest = frame.parse()?;
                 // Parts that had different texts have been apart, so one may lack the other's snapshot.
-                let was_apart = last_list.is_some_and(|it| it != *self.last_list.get_or_insert(it));
-                self.scheduler.retries |= asks || was_apart;
+                let last_list = &mut self.last_list;
+                let was_apart =
+                    (request.last_list).is_some_and(|it| it != *last_list.get_or_insert(it));
+                // Two lists in each other's reach would share their slots. The retry's naming makes them one.
+                let list = self.naming.outcome().map(|it| it.name.tag());
+                let is_apart = request.list.zip(list).is_some_and(|(a, b)| a != b);
+                self.retry.ask_if(request.asks || was_apart || is_apart);
             }
             Pool if let Some(place) = block.asker(offset) => {
                 self.gathering.hear_lacked(place, frame.parse()?)
@@ -481,9 +550,13 @@ impl Relay {
                     None => self.gathering.hear(route, &frame.parse()?),
                 }
             }
-            VoterEntries => self
-                .entries
-                .hear(route, frame.parse::<frames::VoterEntries>()?),
+            Summons => self.naming.bind(),
+            VoterEntries => {
+                // A neighbour's entry is as good as the summons.
+                (self.entries).hear(route, frame.parse::<frames::VoterEntries>()?);
+                self.naming.bind();
+                self.sign_entry();
+            }
             Offers | Locks => {
                 let lock = &mut self.acceptor.as_mut().ok_or(Discard::Unexpected)?.lock;
                 match block.stage == Offers {
@@ -519,6 +592,9 @@ impl Relay {
                 .list
                 .and_then(|it| AcceptorList::heard(context, from, it)),
         );
+        if self.block.is_retry {
+            (self.naming).offer_to_lead(context, &roll_call.down());
+        }
         Ok(())
     }
 
@@ -646,6 +722,7 @@ impl Relay {
 impl Hash for Relay {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.context.is_barred, self.naming.best().map(|it| it.name)).hash(state);
+        (self.naming.state(), self.retry).hash(state);
         (self.roll.answers(), &self.hearsay).hash(state);
         (self.scheduler.opening().is_some(), &self.cell).hash(state);
         self.rows().rows().for_each(|it| it.hash(state));

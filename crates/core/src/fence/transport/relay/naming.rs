@@ -5,7 +5,6 @@ use alloc::vec::Vec;
 use super::context::Context;
 use crate::fence::Index;
 use crate::fence::frames::{ACCEPTORS, Holdings, Name, NamedList, Sign};
-use crate::fence::timetable::POOLERS;
 use crate::snapshot::hash;
 
 /// In reaches. Acceptors stand so far apart if they can, so that one rockfall takes few of them.
@@ -21,11 +20,21 @@ pub(super) struct AcceptorList {
     pub listed: NamedList,
 }
 
-/// The invariant: no list is taken once the naming is closed, and no entry before.
+/// The invariant: a relay that is [bound](State::Bound) keeps its list for the run, and no other enters or locks.
 #[derive(Clone, Default)]
 pub(super) struct BestList {
     best: Option<AcceptorList>,
-    is_closed: bool,
+    state: State,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) enum State {
+    /// In a naming, it takes any better list.
+    #[default]
+    Open,
+    /// Its rovers' rows go to that root, but a retry may name another.
+    Named,
+    Bound,
 }
 
 impl AcceptorList {
@@ -35,7 +44,6 @@ impl AcceptorList {
         heard: impl Iterator<Item = (Index, Sign)> + Clone,
         is_weak: bool,
         announcement: u16,
-        is_senior: impl Fn(&Sign) -> bool,
     ) -> Option<AcceptorList> {
         let (layout, root) = (&context.layout, context.station);
         let apart_m = ACCEPTORS_APART * layout.fence().design.reach_m;
@@ -64,12 +72,13 @@ impl AcceptorList {
         let acceptors = Vec::from_iter(chosen.into_iter().map(|(_, sign)| sign));
         let listed = NamedList {
             distance: 0,
+            lead: 0,
+            is_summoned: false,
             holdings: Holdings {
                 snapshot: Holdings::UNNAMED,
                 announcement,
             },
-            // A senior has more merit than any other only if it pools its rows.
-            has_senior: acceptors.iter().take(POOLERS).any(is_senior),
+            has_senior: context.carryover.is_senior(),
             is_weak,
             acceptors,
         };
@@ -93,7 +102,9 @@ impl AcceptorList {
             .acceptors
             .first()?
             .number(context.format().stations)?;
-        let rank = context.layout.rank(root) | u16::from(listed.is_weak) << (u16::BITS - 1);
+        let is_near = context.layout.is_near_centre(root);
+        let standing = u16::from(listed.is_weak) << 1 | u16::from(!(listed.has_senior && is_near));
+        let rank = context.layout.rank(root) | standing << (u16::BITS - 2);
         let name =
             u64::from(rank) << (u64::BITS - u16::BITS) | hash(&listed.acceptors) >> u16::BITS;
         Some(AcceptorList {
@@ -110,15 +121,22 @@ impl AcceptorList {
     }
 
     fn is_better_than(&self, other: &AcceptorList) -> bool {
-        (self.name, self.listed.distance) < (other.name, other.listed.distance)
+        let key = |it: &AcceptorList| {
+            let NamedList { lead, distance, .. } = it.listed;
+            // Another acceptor takes the lead only from a root that is down.
+            (!it.listed.is_summoned, it.name, lead == 0, lead, distance)
+        };
+        key(self) < key(other)
     }
 }
 
 impl BestList {
-    /// Takes the relay's own list, or one that it has heard.
+    /// Takes the relay's own list, or one that it has heard. A relay that is bound takes only a better way to its own.
     pub fn consider(&mut self, met: Option<AcceptorList>) {
-        assert!(!self.is_closed, "no later frame has a list");
-        let Some(mut met) = met else { return };
+        let is_own = |it: &AcceptorList| self.best.as_ref().is_some_and(|own| own.name == it.name);
+        let Some(mut met) = met.filter(|it| self.state == State::Open || is_own(it)) else {
+            return;
+        };
         if let Some(best) = self.best.as_mut().filter(|it| it.name == met.name) {
             let both = [best, &mut met].map(|it| &mut it.listed.holdings.snapshot);
             let oldest = u64::min(*both[0], *both[1]);
@@ -129,9 +147,46 @@ impl BestList {
         }
     }
 
-    /// Returns whether it was open.
+    /// Has the rows come to this acceptor, if its root is `down` and no earlier one has offered.
+    pub fn offer_to_lead(&mut self, context: &Context, down: &[Index]) -> Option<()> {
+        let mut list = self.best.clone().filter(|it| down.contains(&it.root))?;
+        let place = (list.listed.acceptors.iter()).position(|&it| it == context.sign)?;
+        (list.listed.lead, list.listed.distance) = (place, 0);
+        self.consider(Some(list).filter(|it| it.listed.is_summoned));
+        Some(())
+    }
+
+    /// Ends a naming. Returns whether it was open.
     pub fn close(&mut self) -> bool {
-        !core::mem::replace(&mut self.is_closed, true)
+        let was_open = self.state == State::Open;
+        if was_open {
+            self.state = State::Named;
+        }
+        was_open
+    }
+
+    /// Begins a retry's naming with its `own` list, unless it is bound.
+    pub fn reopen(&mut self, own: Option<AcceptorList>) {
+        if self.state == State::Named {
+            (self.state, self.best) = (State::Open, own);
+        }
+    }
+
+    /// Keeps its list for good, if it has one.
+    pub fn bind(&mut self) {
+        assert!(self.state != State::Open, "the naming comes first");
+        if let Some(list) = &mut self.best {
+            (self.state, list.listed.is_summoned) = (State::Bound, true);
+        }
+    }
+
+    /// The one list under which it may enter and lock.
+    pub fn bound(&self) -> Option<&AcceptorList> {
+        self.best.as_ref().filter(|_| self.state == State::Bound)
+    }
+
+    pub fn state(&self) -> State {
+        self.state
     }
 
     /// The best so far, which may yet change.
@@ -139,9 +194,9 @@ impl BestList {
         self.best.as_ref()
     }
 
-    /// The one list of its run, if it has met any.
+    /// What the last naming has left it with.
     pub fn outcome(&self) -> Option<&AcceptorList> {
-        assert!(self.is_closed, "the naming comes first");
+        assert!(self.state != State::Open, "the naming comes first");
         self.best.as_ref()
     }
 

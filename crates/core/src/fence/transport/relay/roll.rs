@@ -18,7 +18,8 @@ pub(super) struct Roll {
     link_estimates: LinkEstimates,
     answers: BTreeMap<Index, Sign>,
     attendance: Vec<Attendee>,
-    seniors: Vec<Sign>,
+    /// Whether it would make a poor root. None if it may not be one at all.
+    is_weak: Option<bool>,
     /// How steadily listeners have heard its own answers.
     steadiness: i32,
 }
@@ -39,7 +40,7 @@ impl Roll {
             link_estimates,
             answers: BTreeMap::new(),
             attendance: Vec::new(),
-            seniors: Vec::new(),
+            is_weak: None,
             steadiness: 0,
         }
     }
@@ -83,11 +84,9 @@ impl Roll {
         scheduler: &RelayScheduler,
         offset: usize,
     ) -> Option<RollAnswer> {
-        let own = context.carryover;
         Some(RollAnswer {
             reply: scheduler.roll_call().sending(offset)?,
-            is_senior: own.is_senior(),
-            battery: own.battery,
+            battery: context.carryover.battery,
         })
     }
 
@@ -106,7 +105,6 @@ impl Roll {
                 battery: 0,
             });
         }
-        self.seniors.extend(answer.is_senior.then_some(sign));
     }
 
     pub fn verdict(&self, scheduler: &RelayScheduler, hearsay: &Hearsay) -> Option<Verdict> {
@@ -166,12 +164,18 @@ impl Roll {
             || passes.into_iter().map(steadiness).sum::<i32>() <= 0;
         let further = hearsay.listeners().iter().map(|it| (it.station, it.sign));
         let answered = self.answers.iter().map(|(&station, &sign)| (station, sign));
-        let is_senior = |it: &Sign| match *it == context.sign {
-            true => context.carryover.is_senior(),
-            false => self.seniors.contains(it),
-        };
-        let heard = answered.chain(further);
-        AcceptorList::of_root(context, heard, is_weak, announcement.tag, is_senior)
+        self.is_weak = Some(is_weak);
+        AcceptorList::of_root(context, answered.chain(further), is_weak, announcement.tag)
+    }
+
+    /// The list that it would name after the `watch` of a retry.
+    pub fn list_again(
+        &self,
+        context: &Context,
+        watch: &Hearsay,
+        announcement: Holding,
+    ) -> Option<AcceptorList> {
+        AcceptorList::of_root(context, watch.partners(), self.is_weak?, announcement.tag)
     }
 
     pub fn raise(scheduler: &RelayScheduler) -> Raise {
