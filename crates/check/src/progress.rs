@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
-use crate::facts::{Facts, StationFacts};
+use crate::facts::{Answer, Facts, Input, StationFacts};
 use crate::quorum::{Debt, debts};
 use crate::{
-    LongLinkShares, Progress, Report, Rule, Run, Share, StationId, ToldStatus, Verdict,
-    disks_tolerated,
+    LongLinkShares, OfferedChange, Progress, Report, Rule, Run, Share, StationId, ToldStatus,
+    Verdict, disks_tolerated,
 };
 
 type Joined = BTreeMap<Run, Vec<StationId>>;
@@ -154,19 +154,13 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
     progress
 }
 
-/// A rover that has lost a disk sits out until it has stayed joined for a whole run and committed it. A
-/// new season asks as much of one that did not commit the old one's last run as a member. A restart on a sound disk excuses nothing.
+/// A rover that has lost a disk sits out until it has stayed joined for a whole run and committed it. A new season
+/// asks as much of one that cannot tell which season an input is of. A restart on a sound disk excuses nothing.
 fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Run) -> bool {
     let own = &facts.stations[&station];
-    let counts = |it| {
-        own.committed(it)
-            && facts
-                .decisions
-                .get(&it)
-                .is_some_and(|it| it.counts(station))
-    };
     let old_season = facts.season_start(run).checked_sub(1);
-    let old_season = old_season.filter(|&it| !counts(it)).map(|it| it as i64);
+    let old_season = old_season.filter(|&it| has_input_of_either_season(facts, station, it));
+    let old_season = old_season.map(|it| it as i64);
     let restart = own.new_disks.range(..=run as i64).next_back().copied();
     let Some(restart) = restart.max(old_season) else {
         return false;
@@ -174,4 +168,32 @@ fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Ru
     let first_whole_run = (restart.saturating_add(1).max(0) as Run).min(run);
     let mut since = joined.range(first_whole_run..run);
     !since.any(|(&run, joined)| joined.binary_search(&station).is_ok() && own.committed(run))
+}
+
+/// Whether a rover comes out of the season that ends with run `last` with an input that it has not seen counted, and
+/// of which only a commit can tell whether it goes on. It has then missed the commit of a run that may have counted
+/// the input, or the input is a correction that follows an addition which it took out of touch.
+fn has_input_of_either_season(facts: &Facts, station: StationId, last: Run) -> bool {
+    let own = &facts.stations[&station];
+    let counting = || (facts.decisions.range(..=last)).filter(|it| it.1.counts(station));
+    let seen_counted = counting().map(|it| *it.0).rfind(|&it| own.committed(it));
+    let committed = (0..=last).rfind(|&it| own.committed(it));
+    let counted = (counting().map(|it| *it.0).next_back()).max(facts.last_untold(station, last));
+    // One with no answer may have landed at any time since.
+    let runs = |it: &Input| match it.answer {
+        Answer::Acknowledged { first_run, .. } => Some((first_run, first_run)),
+        Answer::Unanswered => Some((it.offered_at.run.max(0) as Run, Run::MAX)),
+        Answer::Refused => None,
+    };
+    let inputs = (facts.inputs.iter()).filter(|it| it.station == station);
+    let mut pending = (inputs.filter(|it| it.change.amount().is_some()))
+        .filter_map(|it| Some((it.change, runs(it)?)))
+        .filter(|(_, (_, latest))| Some(*latest) > seen_counted);
+    let has_missed_count = |earliest| counted > committed && Some(earliest) <= counted;
+    let mut has_late_addition = false;
+    pending.any(|(change, (earliest, latest))| {
+        let is_correction = matches!(change, OfferedChange::Subtract(_));
+        has_late_addition |= !is_correction && latest > committed.map_or(0, |it| it + 1);
+        has_missed_count(earliest) || is_correction && has_late_addition
+    })
 }

@@ -16,7 +16,7 @@ use crate::snapshot::orders::Brought;
 use crate::snapshot::{Bundle, Caveat, Entry, Proposal, Snapshot, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
-use crate::storage::log::keeper::{Keeper, Step};
+use crate::storage::log::keeper::{Footing, Keeper, Step};
 use crate::storage::log::{Birth, Log, refuse};
 use crate::storage::outbox::saving::OutboxWriter;
 use crate::storage::outbox::{Outbox, Sender, Taking};
@@ -286,7 +286,8 @@ impl Account {
             self.saver.step(Step::Enter(run));
             return None;
         };
-        let caveat = (self.caveat(run)).or(keeper.sits_out.then_some(Caveat::Cramped));
+        let sits_out = keeper.footing == Footing::Unknown;
+        let caveat = (self.caveat(run)).or(sits_out.then_some(Caveat::Cramped));
         let committed = self.saver.head.committed.filter(|_| caveat.is_none());
         let mut entry = Entry {
             claim: keeper.claim(run, &self.snapshot, committed),

@@ -340,10 +340,9 @@ impl Head {
                 term_of(claim, (run, commits), row),
             ),
         };
-        // Until it has committed a run of the fleet's season, a rover enters what its log has beyond
-        // the last row that it knows. That is too much if the old season has a later one.
-        let is_carried = self.season() == fleet.season()
-            && (row.name.run <= entry.committed || row.name.run >= self.season_from);
+        // Until it has committed a run of the fleet's season, a rover enters what its log has beyond the last
+        // row that it knows. If a later one may have had some of that, it enters a claim which leaves that out.
+        let is_carried = self.season() == fleet.season();
         let is_sound = entry.caveat.is_none() && (commits >= count(self.season_from) || is_carried);
         (counts && is_sound).then(|| Name {
             epoch: self.epoch(),

@@ -2,24 +2,111 @@
 
 use crate::*;
 
+impl Fleet {
+    /// X votes in a run that counts it, and restarts before it hears the decision. Returns that run's sum.
+    fn miss_a_commit(&mut self) -> u64 {
+        while !self.0[X].node.status().voted {
+            self.0.step(&mut ());
+        }
+        self.0.crash(X);
+        let sum = self.play(1);
+        self.restart(X);
+        sum
+    }
+
+    fn is_member(&self) -> bool {
+        let outcome = self.0.outcome(WITNESS, self.0.time().run().unwrap());
+        let decision = outcome.unwrap().unwrap().decision.unwrap();
+        !decision.excluded.contains(&X)
+    }
+}
+
 #[test]
-fn a_rover_is_counted_in_its_first_run_of_a_season_unless_it_has_missed_its_last_commit() {
+fn a_rover_is_counted_in_its_first_run_of_a_season_though_it_has_missed_its_last_commit() {
     for (runs_away, has_missed) in [(0, false), (3, false), (0, true), (3, true)] {
         let mut fleet = Fleet::new();
         fleet.add(20);
-        while !fleet.0[X].node.status().voted {
-            fleet.0.step(&mut ());
-        }
-        has_missed.then(|| fleet.0.crash(X));
         assert_eq!(fleet.play(1), 120);
-        has_missed.then(|| fleet.restart(X));
+        has_missed.then(|| fleet.miss_a_commit());
         let sample = fleet.add(7);
         fleet.new_season();
         (0..runs_away).for_each(|_| fleet.miss_a_run());
-        assert_eq!(fleet.play(1), if has_missed { 0 } else { 7 });
-        assert_eq!(fleet.is_counted(&sample), !has_missed);
         assert_eq!(fleet.play(1), 7);
+        assert!(fleet.is_counted(&sample));
     }
+}
+
+/// Until that commit the two are alike to the rover, and no one tally is right for both.
+#[test]
+fn an_input_that_the_old_season_may_have_counted_costs_a_run_only_if_it_has() {
+    for (was_counted, starts) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let mut fleet = Fleet::new();
+        fleet.add(20);
+        match was_counted {
+            true => assert_eq!(fleet.miss_a_commit(), 120),
+            false => fleet.miss_a_run(),
+        }
+        fleet.add(7);
+        fleet.new_season();
+        for _ in 0..starts {
+            fleet.miss_a_run();
+            fleet.restart(X);
+        }
+        assert_eq!(fleet.play(1), if was_counted { 0 } else { 27 });
+        assert_eq!(fleet.is_member(), !was_counted);
+        assert_eq!(fleet.play(1), if was_counted { 7 } else { 27 });
+    }
+}
+
+#[test]
+fn a_rover_that_drops_a_total_is_counted_at_once_and_lists_it_whatever_it_then_misses() {
+    for (has_missed, more_seasons) in [(false, 0), (true, 0), (true, 1), (true, 2)] {
+        let mut fleet = Fleet::unplayed();
+        fleet.play(1);
+        fleet
+            .offer_total(&crate::totals::total_of(0, 150, 0))
+            .unwrap();
+        fleet.new_season();
+        let sum = match has_missed {
+            true => fleet.miss_a_commit(),
+            false => fleet.play(1),
+        };
+        assert!(sum == 0 && fleet.is_member());
+        for _ in 0..more_seasons {
+            fleet.new_season();
+            fleet.miss_a_run();
+        }
+        assert!(fleet.play(1) == 0 && fleet.is_member());
+        let (season, total) = (0, 150);
+        assert_eq!(fleet.dropped(), [Change::Total { season, total }]);
+    }
+}
+
+#[test]
+fn a_rover_that_holds_a_correction_is_counted_at_once() {
+    for (amounts, sum, is_void) in [([-40, 50], 50, true), ([50, -40], 10, false)] {
+        let mut fleet = Fleet::new();
+        let receipts = amounts.map(|it| fleet.add(it));
+        fleet.new_season();
+        assert_eq!(fleet.play(1), sum);
+        let correction = &receipts[usize::from(!is_void)];
+        assert_eq!(fleet.is_lost(correction), is_void);
+        assert_eq!(fleet.is_counted(correction), !is_void);
+    }
+}
+
+/// The rover takes it in the season's first period, and has yet to hear of that season.
+#[test]
+fn a_correction_that_an_entry_has_left_out_is_not_called_counted_after_a_lost_log() {
+    let mut fleet = Fleet::new();
+    let mut correction = fleet.add(-40);
+    fleet.new_season();
+    fleet.miss_a_run();
+    fleet.track(&mut correction);
+    assert!(fleet.miss_a_commit() == 0 && fleet.is_member());
+    fleet.wipe(Lost);
+    fleet.play(3);
+    assert!(!fleet.is_counted(&correction));
 }
 
 #[test]

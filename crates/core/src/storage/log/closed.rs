@@ -10,7 +10,7 @@ use crate::algorithms::{Values, by_field};
 pub struct ClosedSeason {
     /// Its number.
     pub season: u32,
-    /// The last run that counted the rover.
+    /// A run that counted the rover, after which none added to its tallies.
     pub run: Option<Run>,
     /// The rover's values then.
     #[serde(with = "by_field")]

@@ -110,7 +110,7 @@ impl Keeper {
         since.run = input.earliest.unwrap_or(since.run.min(self.sure_next_run));
         receipt.set_since(since, input.earliest.and(Some(input.since.run)));
         if input.state == State::Held {
-            receipt.mark_held(self.standing);
+            self.mark_held(input, &mut receipt);
             // The row's writer held it too, and may stay the last to have written.
             if Some(input.due) <= self.log.row.run {
                 receipt.marks.insert(self.log.row.term, true);
@@ -277,7 +277,7 @@ impl Inquiry {
             }
             // An earlier taking speaks for it only while it is held, and the receipt keeps its marks.
             Some(it) if !it.is_dropped() => {
-                receipt.mark_held(self.keeper.standing);
+                self.keeper.mark_held(&it, receipt);
                 return Ok(Some((it.state, self.due_of_twin(&it, receipt.first_run))));
             }
             // A row may have a dropped one, so a sending with no answer cannot be lost by its own date.

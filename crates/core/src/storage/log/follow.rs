@@ -46,6 +46,17 @@ pub(crate) struct Followed {
     pub void: u64,
 }
 
+/// A log as it would go on into a later season.
+pub(super) struct Trial {
+    pub log: Box<Log>,
+    /// Whether it has dropped totals or corrections of a season that is over.
+    pub has_dropped: bool,
+    /// Whether any input to a tally goes on.
+    pub has_pending_tally: bool,
+    /// Whether the season's first commit will find the same, whichever run that season began with.
+    pub is_sure: bool,
+}
+
 /// What becomes of a pending input.
 enum Verdict {
     Counted,
@@ -111,15 +122,22 @@ impl Log {
     ) -> Result<Option<Followed>, StoreError> {
         let (name, mut followed) = (sight.row.name, Followed::default());
         let is_own = self.has_row(sight);
-        // An entry from the old season has written the row, so that season ended with the log's own.
-        let was_carried = is_own && sight.season > self.season && name.run >= sight.season_from;
-        let closing =
-            was_carried.then(|| self.own_sight(sight.run, sight.season, sight.season_from));
+        // If an entry for a later season has written the row, the log's season ended with its own row.
+        let entered_for = match self.carried.season_of(name.run) {
+            _ if name.run >= sight.season_from => Some((sight.season, sight.season_from)),
+            since_over => since_over.map(|(season, from)| (season, Some(from))),
+        };
+        let closing = (entered_for.filter(|it| is_own && it.0 > self.season))
+            .map(|(season, from)| self.own_sight(sight.run, season, from));
         for sight in closing.iter().chain([sight]) {
             if !self.take_row(sight, is_own, &mut followed, edit)? {
                 return Ok(None);
             }
+            if closing.is_some() {
+                self.entered_in_season = name.run;
+            }
         }
+        self.carried.arrive_in(self.season);
         for mut handover in sight.handovers.iter().copied() {
             handover.until = handover.until.or(name.run);
             self.handovers.retain(|it| it.epoch != handover.epoch);
@@ -165,27 +183,65 @@ impl Log {
     }
 
     /// The log as `run` would find it in a later `season` than its own, if its row is the last of that. None
-    /// if the pending inputs would not fit. The second says whether that drops none, and so needs no commit.
+    /// if the pending inputs would not fit.
     pub(super) fn carried_into(
         &self,
         season: u32,
         run: Run,
         edit: &Edit,
-    ) -> Result<Option<(Box<Log>, bool)>, StoreError> {
+    ) -> Result<Option<Trial>, StoreError> {
         let (mut log, mut trial) = (Box::new(self.clone()), Edit::of(edit));
-        // What covers a correction of the old season depends on the run in which the new one began.
-        let mut has_old_correction = false;
-        for place in self.first_pending(edit)?..self.len {
-            has_old_correction |= self.get(place, edit)?.is_some_and(|it| {
-                it.state == State::Held
-                    && matches!(it.change, Change::Subtract(_))
-                    && it.season != Some(season)
-            });
-        }
         let sight = self.own_sight(run.saturating_sub(1), season, Some(run));
         let mut followed = Followed::default();
-        let fits = log.take_row(&sight, true, &mut followed, &mut trial)?;
-        Ok(fits.then_some((log, followed.dropped == 0 && !has_old_correction)))
+        if !log.take_row(&sight, true, &mut followed, &mut trial)? {
+            return Ok(None);
+        }
+        let (mut is_sure, mut has_late_addition) = (true, false);
+        for place in self.first_pending(edit)?..self.len {
+            let Some(input) = self.get(place, edit)?.filter(|it| it.state == State::Held) else {
+                continue;
+            };
+            match input.change {
+                Change::Add(_) => has_late_addition |= input.given.run > count(self.followed),
+                // Receipts may say that this start holds it.
+                _ if input.own_season() >= Some(season) => {
+                    is_sure &= !log.get(place, &trial)?.is_some_and(|it| it.is_dropped())
+                }
+                // An addition covers it only if the new season had not begun by then.
+                Change::Subtract(_) => is_sure &= !has_late_addition,
+                Change::Total { .. } | Change::Set(_) | Change::Clear => {}
+            }
+        }
+        Ok(Some(Trial {
+            has_dropped: followed.dropped > 0,
+            has_pending_tally: log.has_pending_tally(&trial)?,
+            log,
+            is_sure,
+        }))
+    }
+
+    /// Whether an input to a tally is pending.
+    pub(super) fn has_pending_tally(&self, edit: &Edit) -> Result<bool, StoreError> {
+        if Some(self.last_due) <= self.row.run {
+            return Ok(false);
+        }
+        for place in self.first_pending(edit)?..self.len {
+            let is_meant = |it: Logged| {
+                it.state == State::Held
+                    && it.change.kind() == FieldKind::Tally
+                    && Some(it.due) > self.row.run
+            };
+            if self.get(place, edit)?.is_some_and(is_meant) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether it has entered such an input before `run`, and has seen no commit since.
+    pub(super) fn is_in_doubt_before(&self, run: Run) -> bool {
+        let earlier = self.stints.iter().rfind(|it| it.first < run);
+        earlier.map(|it| it.last.min(run - 1)) > self.carried.unchanged_through
     }
 
     /// Returns whether the row and the pending inputs fit their fields.
@@ -559,6 +615,7 @@ impl Log {
             last.last = next_run - 1;
         }
         self.entered = None;
+        self.carried.go_back(next_run);
         let sole_runs = &mut self.session.sole_runs;
         self.early_until = self.early_until.max(sole_runs.end).max(self.last_due);
         sole_runs.end = sole_runs.end.min(earliest.run);

@@ -158,7 +158,7 @@ impl Keeper {
         };
         let mut ahead = None;
         if season > self.log.season && is_of_one_season {
-            ahead = self.log.carried_into(season, run, edit)?.map(|it| it.0);
+            ahead = self.log.carried_into(season, run, edit)?.map(|it| it.log);
         }
         let is_last_total = matches!(input.change, Change::Total { season: own, .. } if own == season)
             && self.log.as_last_total(input, edit)?.is_some();

@@ -6,8 +6,10 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
-use super::follow::Sight;
+use super::follow::{Sight, Trial};
 use super::loss::ListedKey;
+use super::receipt::Receipt;
+use super::records::Logged;
 use super::standing::Standing;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
@@ -16,7 +18,7 @@ use crate::snapshot::claim::{self, Basis, Claim, draw_salt, named, next_salt};
 use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
-use crate::{Fleet, Outcome, Record, Recovery, Run, StationId, Store, StoreError, Time};
+use crate::{Change, Fleet, Outcome, Record, Recovery, Run, StationId, Store, StoreError, Time};
 
 /// A log that has had a gap within so many runs lets a copy keep the row. Each gap costs their id a run.
 /// The second is for a log with an input that waits.
@@ -49,12 +51,26 @@ pub(crate) struct Keeper {
     pub is_overflowing: bool,
     /// Up to which date the row is early, if this start has written it so.
     pub row_early_until: Run,
-    /// Whether its last entry has the tallies of a season that is over, and so must not count.
-    pub sits_out: bool,
+    /// Which rows the values of its last entry go on from.
+    pub footing: Footing,
+    /// The season for which this start has taken a salt that no entry of an earlier one had.
+    pub salted_for: u32,
     /// What its last entry says that the tallies are [made of](super::makeup::Makeup).
     pub makeup: u32,
     /// The last run that this start has entered as the granted owner, under whichever salt.
     pub entered_as_owner: Option<Run>,
+}
+
+/// Which of the log's rows the values of an entry go on from. For a later season than the log's, they are what it
+/// has beyond its own row.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Footing {
+    /// Any.
+    Sure,
+    /// Its own, and those from this run on. One between may have counted more in the season that is over.
+    NotBefore(Run),
+    /// None. Only a commit can tell which inputs go on, so the entry must not count.
+    Unknown,
 }
 
 /// What has happened at the node. Each step waits its turn for the disk.
@@ -129,7 +145,8 @@ impl Keeper {
             unproven_from: None,
             is_overflowing: false,
             row_early_until: 0,
-            sits_out: false,
+            footing: Footing::Sure,
+            salted_for: 0,
             makeup: 0,
             entered_as_owner: None,
         };
@@ -184,7 +201,12 @@ impl Keeper {
         let owned = stints
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
+        let named_from = match self.footing {
+            Footing::NotBefore(run) => run,
+            Footing::Sure | Footing::Unknown => 0,
+        };
         let owned = owned.map(|it| it.last).max(self.entered_as_owner);
+        let owned = owned.filter(|_| named_from == 0);
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
         // It names the earlier starts that may have been counted, for all the snapshot says.
         // A log that has no commit to begin from names none, or it would match any claim with that salt.
@@ -194,6 +216,7 @@ impl Keeper {
             .iter()
             .rev()
             .filter(may_count)
+            .filter(|it| it.first >= named_from)
             .filter_map(|it| match it.writer {
                 Writer::Claim(other) if other != salt => Some((other, it.last)),
                 _ => None,
@@ -292,22 +315,30 @@ impl Keeper {
         if self.needs_next_salt {
             self.change_salt_after(run.checked_sub(1));
         }
-        let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
-        assert!(log.last_due <= run + 1, "an input is due in the next run");
-        let entry = |log: &Log| (log.values_in(run), log.makeup_word());
-        let sure_entry = match self.fleet.season() {
-            season if season > log.season => (log.carried_into(season, run, edit)?)
-                .and_then(|(log, is_sure)| is_sure.then(|| entry(&log))),
-            _ => {
-                log.entered_in_season = Some(run);
-                Some(entry(log))
+        assert!(
+            self.log.last_due <= run + 1,
+            "an input is due in the next run"
+        );
+        let carried = match self.fleet.season() > self.log.season {
+            true => self.carry(run, edit)?,
+            false => {
+                (self.log.entered_in_season, self.footing) = (Some(run), Footing::Sure);
+                None
             }
         };
-        self.sits_out = sure_entry.is_none();
         if self.granted.is_some() && self.standing.term().is_some() {
             self.entered_as_owner = Some(run);
         }
-        (log.entry, self.makeup) = sure_entry.unwrap_or(entry(log));
+        let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
+        let source = carried.as_ref().map_or(&*log, |it| &it.log);
+        (log.entry, self.makeup) = (source.values_in(run), source.makeup_word());
+        let has_inputs = || match &carried {
+            Some(trial) => Ok(trial.has_pending_tally),
+            None => log.has_pending_tally(edit),
+        };
+        if !log.is_in_doubt_before(run) && !has_inputs()? {
+            log.carried.unchanged_through = Some(run);
+        }
         log.entered = Some(run);
         match log.stints.last_mut() {
             Some(it) if (it.writer, it.epoch) == (writer, epoch) => it.last = run,
@@ -319,6 +350,41 @@ impl Keeper {
             }),
         }
         Ok(())
+    }
+
+    /// Readies an entry in `run` for a later season than the log's. Returns the log as that season would have it.
+    fn carry(&mut self, run: Run, edit: &Edit) -> Result<Option<Trial>, StoreError> {
+        let season = self.fleet.season();
+        let from = self.log.carried.enter(season, run);
+        let Some(trial) = (self.log.carried_into(season, run, edit)?).filter(|it| it.is_sure)
+        else {
+            self.footing = Footing::Unknown;
+            return Ok(None);
+        };
+        let is_salted = core::mem::replace(&mut self.salted_for, season) == season;
+        self.footing = match self.log.is_in_doubt_before(from) {
+            true => Footing::NotBefore(from),
+            false => Footing::Sure,
+        };
+        if trial.has_dropped && (!is_salted || self.standing.term().is_some()) {
+            // No row may lack an input under a term or a salt that has held it.
+            self.claim_after(run.checked_sub(1), false);
+        } else if self.footing != Footing::Sure && !is_salted {
+            // A claim names rows by their salts, so the old season's must have another.
+            self.change_salt_after(run.checked_sub(1));
+        }
+        Ok(Some(trial))
+    }
+
+    /// Notes on a `receipt` that this start holds its `input`, unless it may enter without that.
+    pub fn mark_held(&self, input: &Logged, receipt: &mut Receipt) {
+        let season = self.fleet.season();
+        let may_be_void = matches!(input.change, Change::Subtract(_))
+            && input.season.max(Some(self.log.season)) < Some(season)
+            && Some(input.due) > self.log.row.run;
+        if !may_be_void {
+            receipt.mark_held(self.standing);
+        }
     }
 
     /// Completes `outcome`, which says whether the carrier has heard a copy.

@@ -14,6 +14,7 @@
 //! 4. A row that may have an input before the run that a clock has dated it to says that it is early. So
 //!    beside any other row, the date of a clock that was not proven is as good as a sure one.
 
+mod carried;
 pub(crate) mod change;
 mod checks;
 pub(crate) mod closed;
@@ -44,6 +45,7 @@ use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
+use self::carried::Carried;
 use self::closed::ClosedSeason;
 use self::forgotten::{Forgotten, Inherited};
 use self::loss::{Listed, Loss};
@@ -194,6 +196,8 @@ pub struct Log {
     pub loss: Option<Box<Loss>>,
     /// Set while only gaps whose keys were listed have raised the watermark, since it stood as this says.
     pub listed: Option<Listed>,
+    /// What its entries since `followed` are to a later season.
+    pub carried: Carried,
     /// The run that was next at its last write before this start, unless it was empty.
     #[serde(skip)]
     pub resumed_from: Option<Run>,
