@@ -252,6 +252,10 @@ impl Draft {
                     Role::Rover => {
                         self.write_station(&folder, id, &rovers, &for_stations)?;
                         self.roster.write_names(folder.path())?;
+                        // No other folder has had a new id, so its rover has no row or orders to recover.
+                        if parent.is_some_and(|it| !it.roster.has(id)) {
+                            create_private_file(&folder.never_started(), &[])?;
+                        }
                     }
                 }
                 anyhow::Ok(first_run::note_in_new(folder.path(), began)?)
