@@ -1,9 +1,14 @@
 //! Changes that meet a break of the fence, a night or a rest.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use quiet_mesh_core::{PhaseKind, Time};
 use quiet_mesh_radio::control::Control;
 use quiet_mesh_testing::{LONG, wait_until};
 use serde_json::json;
 
+use crate::common::process::Process;
 use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};
 
@@ -41,6 +46,88 @@ fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
         let sum = 1255 - 8 * u64::from(changes.contains(&theft));
         assert_eq!(fleet.result(0, run)["sum"], sum, "{changes:?}");
     }
+}
+
+/// The card takes most of the time that the class allows a sync, and the rover then loses power.
+#[test]
+fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts_in_that_epoch() {
+    let mut fleet = in_the_field();
+    fleet.run("submit fleet/station-7 --add 1000");
+    fleet.stations.remove(&7);
+    let change = fleet.change("season fleet");
+    let run = fleet.see_through(2, &change) + 1;
+    fleet.start_station(7);
+    let pid = fleet.stations[&7].0.id();
+    let line = format!(
+        "-f -y -o syncs -etrace=fsync,fdatasync -einject=fsync,fdatasync:delay_exit=400000 -p {pid}"
+    );
+    let mut strace = Command::new("strace");
+    strace.args(line.split(' ')).current_dir(fleet.dir());
+    let mut strace = Process(strace.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(strace.0.stderr.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().contains("attached"));
+
+    let timing = quiet_mesh_core::Timing::of(&fleet.roster("fleet").class);
+    let is_late = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::VoterEntries;
+    let slot = (0..).find(is_late).unwrap();
+    let mut air = Control::connect(&fleet.dir().join("air"), LONG).unwrap();
+    air.hold_at(Time::At { run, slot }).unwrap();
+    assert!(air.wait_until(Time::At { run, slot }, LONG).unwrap());
+    fleet.stations.remove(&7);
+    strace.0.wait().unwrap();
+    let syncs = std::fs::read_to_string(fleet.dir().join("syncs")).unwrap();
+    assert_eq!(syncs.matches("sync(").count(), 2, "{syncs}");
+
+    fleet.start_station(7);
+    assert_eq!(fleet.status(7)["epoch"], 1);
+    fleet.play(run..=run + 1);
+    let sums = [run, run + 1].map(|it| fleet.result(0, it)["sum"].take());
+    assert_eq!(sums, [1000, 1000]);
+}
+
+#[test]
+fn an_added_rover_is_counted_in_its_epoch_s_first_run() {
+    for has_restarted in [false, true] {
+        let mut fleet = in_the_field();
+        fleet.write("new.csv", "x_m,y_m\n10,0\n");
+        let change = fleet.change("add fleet new.csv");
+        let id = fleet.stations.len();
+        fleet.field_hardware(id, change["out"].as_str().unwrap());
+        fleet.start_station(id);
+        has_restarted.then(|| fleet.restart(id));
+        let run = change["first_run"].as_u64().unwrap();
+        fleet.play(2..=run);
+        assert_eq!(fleet.result(0, run)["count"], ROVERS + 1);
+    }
+}
+
+/// The far side is longer than a relay's reach.
+#[test]
+fn the_first_run_after_a_mending_counts_the_side_that_has_missed_a_change() {
+    let mut fleet = Fleet::empty();
+    let rovers = String::from_iter((0..12).map(|it| format!("{},0\n", 250 + 500 * it)));
+    fleet.write("rovers.csv", &format!("x_m,y_m\n{rovers}"));
+    fleet.write("floor.csv", "x_m,y_m,width_m\n0,0,100\n6000,0,100\n");
+    fleet.run("plan rovers.csv --range 250 --ground floor.csv --runs 0 --out mesh");
+    fleet.run("provision mesh --out fleet");
+    fleet.start("virtual");
+    fleet.play(0..=1);
+    let stations = fleet.scenario().stations;
+    let (far, near): (Vec<_>, Vec<_>) =
+        (0..stations.len()).partition(|&id| stations[id].place.x_m < 2_400.0);
+    let far = Vec::from_iter(far.iter().map(usize::to_string));
+    fleet.run(&format!("steer air cut {}", far.join(" ")));
+    fleet.play(2..=3);
+    let via = near[near.len() / 2];
+    fleet.run(&format!("fleet season fleet --via fleet/station-{via}"));
+    let run = 1 + fleet.play_until(4..10, |_| fleet.status(via)["last_commit"]["epoch"] == 1);
+    fleet.run("steer air heal");
+    fleet.play_through(run);
+    let result = fleet.result(near[0], run);
+    assert_eq!(
+        json!([result["count"], result["relays_down"]]),
+        json!([12, []])
+    );
 }
 
 #[test]

@@ -244,9 +244,12 @@ impl Changeover {
             self.stays_through = self.stays_through.max(stays);
         }
         let (is_committed, open_run) = (self.passes_on_a_commit(), self.open_run(node));
+        let may_be_behind = !self.has_just_committed(node);
+        node.await_beacon(may_be_behind && self.may_change_at_beacon(node));
         let Some(courier) = &mut self.courier else {
             return;
         };
+        courier.passes_beacons_on = may_be_behind && self.fleet.index_of(self.id).is_some();
         if may_switch && courier.has_heard_own_beacon() {
             self.awaits_epoch = false;
         }
@@ -383,14 +386,16 @@ impl Changeover {
         self.committed().is_some() && !self.is_only_vouched
     }
 
-    /// Takes the pending epoch as committed. A station that left its part of a fence at once would move the
-    /// border by one hop a run. So it tells them first. A short epoch reaches all in one run. A long one is
-    /// whole near its source first, so all stay until most have it.
+    /// Takes the pending epoch as committed. Unless the beacon has taken that across its part of a fence, a station
+    /// that left at once would move the border by one hop a run. So it tells them first. A short epoch reaches all
+    /// in one run. A long one is whole near its source first, so all stay until most have it.
     fn commit(&mut self) {
         let is_news = |it: &&mut Pending| it.standing == Standing::Offered;
+        let have_all_heard = self.has_beacon_crossed();
         if let Some(pending) = self.holdings.pending.as_mut().filter(is_news) {
             pending.standing = Standing::Committed;
             let tells = self.contact.is_in_stalled_part
+                && !have_all_heard
                 && self.blob.len() > 1
                 && pending.has_keys
                 && !self.is_only_vouched;
@@ -407,12 +412,39 @@ impl Changeover {
         }
     }
 
+    /// Whether it has passed a later epoch on in the beacon of the run under way, and that had time for it.
+    fn has_beacon_crossed(&self) -> bool {
+        let run = self.contact.last_ended.map_or(0, |it| it + 1);
+        let len = self.courier.as_ref().and_then(|it| it.passed_on_in(run));
+        (len.zip(self.fleet.timetable())).is_some_and(|(len, it)| len <= it.carried_by_beacon())
+    }
+
+    /// Whether the coming beacon, or the one that has just ended, may bring an epoch in time for an entry in that.
+    fn may_change_at_beacon(&self, node: &Node) -> bool {
+        let last_slot = self.fleet.timing().last_slot_to_enter();
+        let Some((courier, last_slot)) = self.courier.as_ref().zip(last_slot) else {
+            return false;
+        };
+        match node.time() {
+            Some(Time::At { run, slot }) if slot == last_slot => {
+                courier.has_begun_epoch() || self.is_due(run)
+            }
+            Some(Time::At { slot, .. }) if slot < last_slot => true,
+            _ => self.is_between_runs(node),
+        }
+    }
+
+    fn has_just_committed(&self, node: &Node) -> bool {
+        let last = node.decided().filter(|it| it.epoch == self.fleet.epoch());
+        last.is_some_and(|it| it.run + self.fleet.rest() >= self.open_run(node))
+    }
+
     /// A station that has just committed a run knows which child of its epoch that named, if any. Any other
     /// believes what it `is_told`. The beacon's key outlasts a theft, so this keeps a thief from splitting a fleet.
     fn is_committed(&self, epoch: &Successor, is_told: bool, node: &Node) -> bool {
         let last = node.decided().filter(|it| it.epoch == self.fleet.epoch());
-        let knows_better = last.is_some_and(|it| it.run + self.fleet.rest() >= self.open_run(node))
-            && epoch.ancestors.end_in(self.holdings.in_force);
+        let knows_better =
+            self.has_just_committed(node) && epoch.ancestors.end_in(self.holdings.in_force);
         match last
             .and_then(|it| it.command)
             .filter(|it| it.serial == epoch.serial)

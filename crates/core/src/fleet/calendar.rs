@@ -78,7 +78,7 @@ impl Calendar {
         [Span { start_ns, ns }; 3]
     }
 
-    /// The beacon is not stored. The silences around it are as long as the last, and the first has a quarter of that.
+    /// The beacon is not stored. The silences around it are at least as long as the last, and the first has a quarter of that.
     fn on_air(&self) -> Option<[Span; 3]> {
         let [before, after] = self.air?;
         let save_ns = self.run_ns.saturating_sub(after.start_ns + after.ns);

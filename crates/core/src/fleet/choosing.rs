@@ -52,7 +52,7 @@ impl Class {
             period_ns: period_s * NS_IN_A_SECOND,
             ..Timing::with(self, timetable.as_ref(), choices.save_ms)
         };
-        Some((timing, timetable))
+        Some((timing.with_time_to_change_over(), timetable))
     }
 
     /// [How long the shortest invitation lasts](Timing::invited_seconds), for a fence's `travel_m`. Shared blobs

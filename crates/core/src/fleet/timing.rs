@@ -9,6 +9,9 @@ use super::lengths::gossip::{
 use crate::fence::timetable::Timetable;
 use crate::{Block, Class, Phase, PhaseKind, Phases, Run, ScheduleKind, Slot, TAG_LEN, Time};
 
+/// On a fence, the place of the silence that follows the beacon.
+const AFTER_BEACON: usize = 2;
+
 const BLOCK_LAPS: u64 = 8;
 
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
@@ -70,6 +73,29 @@ impl Timing {
             Some(it) => Self::fenced(class, it, save_ms),
             None => Self::gossip(class, save_ms),
         }
+    }
+
+    /// Gives the silence after the beacon a whole save's time, if the run then takes no more than half its period.
+    pub(super) fn with_time_to_change_over(self) -> Self {
+        let mut phases = Vec::from_iter(self.timetable.iter().flat_map(Phases::iter));
+        let Some(silence) = phases.get_mut(AFTER_BEACON) else {
+            return self;
+        };
+        let more_ns = self.save_ns() - silence.slot_ns;
+        silence.slot_ns += more_ns;
+        match 2 * (self.run_ns() + more_ns) <= self.period_ns {
+            true => Timing {
+                timetable: Some(phases.into()),
+                ..self
+            },
+            false => self,
+        }
+    }
+
+    /// The slot at which the beacon is over, if a station then still has time to save its entry.
+    pub(crate) fn last_slot_to_enter(&self) -> Option<Slot> {
+        let block = (self.timetable.as_ref()).map(|_| self.block(AFTER_BEACON as u64))?;
+        (block.slot_ns >= self.save_ns()).then_some(block.first_slot)
     }
 
     pub(super) fn run_ns(&self) -> u64 {

@@ -149,6 +149,13 @@ impl Node {
         self.active().is_some_and(|it| it.is_untouched())
     }
 
+    /// Puts its entry off, or no longer. A disk that is busy with the old epoch's would be late with the new one's.
+    pub(crate) fn await_beacon(&mut self, awaits: bool) {
+        if core::mem::replace(&mut self.awaits_beacon, awaits) && !awaits && self.in_step {
+            self.take_part();
+        }
+    }
+
     /// Goes on in the epoch of `next`, with its `keys` and a fresh `salt`. It stays the same node,
     /// so a write may be under way or failing, and no recovery follows. After an error it is still
     /// in the old epoch.
@@ -190,6 +197,7 @@ impl Node {
             account: _,
             playing: _,
             starts_over: _,
+            awaits_beacon,
             standby_replica: _,
             proposal_saved: _,
             is_save_due: _,
@@ -212,7 +220,7 @@ impl Node {
         drop(carrier.take());
         (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), free_from);
         (*own_keys, *fleet, *own_salt) = (keys.of_station(&next, *id), next, salt);
-        (*own_now, *in_step, *command) = (now, false, None);
+        (*own_now, *in_step, *command, *awaits_beacon) = (now, false, None, false);
         self.load_carrier(recent);
         self.take_measured(measured);
         offer.into_iter().for_each(|it| self.offer_report(it));
@@ -285,6 +293,7 @@ impl Node {
             in_step: _,
             carrier: _,
             discards: _,
+            awaits_beacon: _,
             playing: _,
             numbering: _,
             rests_noted_in: _,

@@ -74,6 +74,8 @@ pub struct Node {
     playing: Option<Run>,
     /// Whether it has left the run of `now` untouched, to begin that again in another epoch.
     starts_over: bool,
+    /// Whether it puts off its entry, since the beacon may have it enter in another epoch.
+    awaits_beacon: bool,
     /// That of a [`Handback`](crate::Handback), until the node is in its epoch.
     standby_replica: Option<(u32, Vec<u8>)>,
     /// When this start may go on the air, once it has read a clock.
@@ -150,6 +152,7 @@ impl Node {
             in_step: false,
             playing: None,
             starts_over: false,
+            awaits_beacon: false,
             standby_replica: None,
             held_off_until: None,
             proposal_saved: None,

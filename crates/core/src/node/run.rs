@@ -77,7 +77,8 @@ impl Node {
             account.leave_quorums();
         }
         let (as_voter, as_rover) = (carrier.takes_voters_entry(), carrier.takes_own_entry());
-        if (as_voter || as_rover) && self.endorsed.try_open(run, calendar, &mut account.saver) {
+        let is_due = (as_voter || as_rover) && !self.awaits_beacon;
+        if is_due && self.endorsed.try_open(run, calendar, &mut account.saver) {
             if as_voter && !account.saver.holds_up(Record::Endorsed) {
                 carrier.enter_as_voter(account.voter.fixed_disk(self.fleet.link(), run));
             }

@@ -42,6 +42,14 @@ impl Inbox {
         }
     }
 
+    /// The same from a beacon, in the place of any other announcement's.
+    pub fn add_beacons_hearsay(&mut self, serial: Serial, len: u16, payload: &[u8]) {
+        (self.hearsay).take_if(|it| (it.serial, it.len) != (serial, len));
+        let pieces = self.hearsay.get_or_insert_with(|| Pieces::new(serial, len));
+        pieces.has_begun = true;
+        pieces.add(payload);
+    }
+
     /// Those that beacons have brought.
     pub fn noticed(&self) -> impl Iterator<Item = &Pieces> {
         self.first_hand.iter().filter(|it| it.has_begun)
@@ -65,6 +73,11 @@ impl Inbox {
         self.hearsay.take_if(|it| it.serial <= held);
     }
 
+    /// Whether beacons have brought enough pieces of one.
+    pub fn has_begun_epoch(&self) -> bool {
+        (self.first_hand.iter().chain(&self.hearsay)).any(|it| it.has_begun && it.are_enough())
+    }
+
     /// Enough pieces of an announcement. One of an epoch that has begun waits until the run `is_over`.
     pub fn take(&mut self, is_over: bool) -> Option<Pieces> {
         let is_ready = |it: &Pieces| it.are_enough() && (is_over || !it.has_begun);
@@ -74,9 +87,9 @@ impl Inbox {
             .iter()
             .enumerate()
             .filter(|it| is_ready(it.1));
-        match ready.max_by_key(|it| it.1.serial) {
-            Some((place, _)) => Some(self.first_hand.remove(place)),
-            None => self.hearsay.take_if(|it| it.are_enough()),
-        }
+        let latest = (ready.max_by_key(|it| it.1.serial)).map(|(place, it)| (place, it.serial));
+        let is_later = |it: &Pieces| latest.is_none_or(|own| it.has_begun && own.1 < it.serial);
+        let hearsay = self.hearsay.take_if(|it| is_ready(it) && is_later(it));
+        hearsay.or_else(|| Some(self.first_hand.remove(latest?.0)))
     }
 }

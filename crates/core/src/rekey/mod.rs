@@ -4,7 +4,7 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals.
+//! bears on the frames that it seals, but for a later epoch's beacon, which a fixed station [passes on](onward).
 
 mod abridge;
 pub(crate) mod ancestors;
@@ -12,6 +12,7 @@ pub(crate) mod announcement;
 mod fountain;
 mod header;
 mod inbox;
+mod onward;
 mod pace;
 mod polynomial;
 mod roll;
@@ -25,7 +26,9 @@ use alloc::vec::Vec;
 
 use self::header::{Content, Header};
 use self::inbox::Inbox;
+use self::onward::Onward;
 use self::roll::Roll;
+use crate::basics::IS_SMALL;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
 use crate::wire::pieces::pieces_in;
@@ -53,6 +56,10 @@ pub struct Courier {
     next: Option<Next>,
     inbox: Inbox,
     has_heard_own_beacon: bool,
+    /// Whether it passes a later epoch's beacon on. A fixed station does unless it knows that none has begun.
+    pub passes_beacons_on: bool,
+    /// Of the latest epoch, in the last beacon that had a later one.
+    onward: Option<Onward>,
 }
 
 /// The announcement that the station passes on.
@@ -94,6 +101,8 @@ impl Courier {
             next: None,
             inbox: Inbox::default(),
             has_heard_own_beacon: false,
+            passes_beacons_on: false,
+            onward: None,
         }
     }
 
@@ -109,6 +118,12 @@ impl Courier {
 
     pub(crate) fn has_heard_own_beacon(&self) -> bool {
         self.has_heard_own_beacon
+    }
+
+    /// The length of the announcement that it has passed on in the beacon of `run`.
+    pub(crate) fn passed_on_in(&self, run: Run) -> Option<usize> {
+        let onward = self.onward.as_ref().filter(|it| it.run == run)?;
+        self.passes_beacons_on.then_some(onward.len.into())
     }
 
     /// Passes on a withheld announcement from now on.
@@ -198,14 +213,18 @@ impl Courier {
             return false;
         };
         let has_news = self.next.is_some() || self.inbox.hearsay.is_some();
-        if !(lane == Lane::Public && self.current.is_some() || has_news && is_spare()) {
+        if lane == Lane::Gossip && !(has_news && is_spare()) {
             return false;
         }
         let position = [slot, self.id.into(), self.salt];
         fill(&keys.courier_draws_key(), position, frame);
         let (body, &mut random_stream) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
         let (bytes, payload) = body.split_first_chunk_mut().expect("a lane");
-        let Some(header) = self.compose(lane, random_stream, payload) else {
+        let header = match lane {
+            Lane::Public => self.compose_beacon(keys.run(), payload),
+            Lane::Gossip => self.compose_gossip(random_stream, payload),
+        };
+        let Some(header) = header else {
             return false;
         };
         header.write(bytes);
@@ -214,21 +233,22 @@ impl Courier {
         true
     }
 
-    fn compose(
+    fn compose_beacon(&mut self, run: Run, payload: &mut [u8]) -> Option<Header> {
+        let passes_on = !IS_SMALL && self.passed_on_in(run).is_some();
+        let Some(onward) = self.onward.as_mut().filter(|_| passes_on) else {
+            return Some(pieces(self.current.as_ref()?, payload));
+        };
+        onward.write(payload)?;
+        let (serial, content) = (onward.serial, Content::Hearsay { len: onward.len });
+        Some(Header { serial, content })
+    }
+
+    fn compose_gossip(
         &mut self,
-        lane: Lane,
         random_stream: [u8; TAG_LEN],
         payload: &mut [u8],
     ) -> Option<Header> {
         let [for_run, for_hearsay, for_roll, high, low, ..] = random_stream;
-        let pieces = |fountain: &Fountain, payload: &mut [u8]| {
-            fountain.write(payload);
-            let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
-            Some(Header { serial, content })
-        };
-        if lane == Lane::Public {
-            return pieces(self.current.as_ref()?, payload);
-        }
         let roll_around = match (self.next.as_ref(), &mut self.inbox.hearsay) {
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
             _ if for_run % 2 == 0 => return None,
@@ -242,7 +262,7 @@ impl Courier {
         };
         let next = self.next.as_ref()?;
         let Some(id) = roll_around else {
-            return pieces(&next.fountain, payload);
+            return Some(pieces(&next.fountain, payload));
         };
         let offset = next.roll.write(id, payload);
         let (serial, content) = (next.fountain.serial, Content::Roll { offset });
@@ -252,38 +272,57 @@ impl Courier {
     /// Takes what the radio received in `slot` of the run that `keys` are at.
     pub fn hear(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) {
         match self.lane(slot, frame) {
-            Some(Lane::Public) => _ = self.overhear(frame),
+            Some(Lane::Public) => _ = self.hear_beacon(Some(keys.run()), frame),
             Some(Lane::Gossip) => _ = self.hear_gossip(keys, slot, frame),
             None => {}
         }
     }
 
     /// Takes a frame that was received at any time. Returns whether it is the beacon of a later
-    /// epoch. The lasting key must let a retired rover start nothing that spreads, so this makes
-    /// no hearsay.
+    /// epoch.
     pub fn overhear(&mut self, frame: &[u8]) -> bool {
-        let Some((
-            Header {
-                serial,
-                content: Content::Pieces { len },
-            },
-            payload,
-        )) = open(&self.lasting, BEACON_NONCE, frame)
-        else {
-            return false;
-        };
-        // On a fence only relays send beacons, so no rover bears on this. The pieces must be the operator's.
+        (self.hear_beacon(None, frame)).is_some_and(|serial| serial > self.serial)
+    }
+
+    /// Takes a frame of the beacon of its own `run`, or else of any. Returns the serial of its epoch.
+    fn hear_beacon(&mut self, run: Option<Run>, frame: &[u8]) -> Option<Serial> {
+        let (Header { serial, content }, payload) = open(&self.lasting, BEACON_NONCE, frame)?;
         let is_on_fence = self.timing.timetable.is_some();
+        let (len, is_first_hand) = match content {
+            Content::Pieces { len } => (len, true),
+            // A microcontroller has no room to gather the two kinds apart.
+            Content::Hearsay { len } if is_on_fence => (len, IS_SMALL),
+            Content::Hearsay { .. } | Content::Roll { .. } => return None,
+        };
+        if let Some(run) = run.filter(|_| !IS_SMALL && is_on_fence && serial > self.serial) {
+            self.take_hearsay(run, (serial, len), &payload);
+        }
+        // On a fence only relays send beacons, so no rover bears on this. The pieces must be the operator's.
         let is_passed_on =
             |it: &mut Fountain| is_on_fence && it.serial == serial && it.has(&payload);
         self.current = (self.withheld.take_if(is_passed_on)).or(self.current.take());
         self.has_heard_own_beacon |= serial == self.serial;
         if let Some(next) = self.next_with(serial) {
             next.is_sighted = true;
-        } else if !self.knows(serial) {
+        } else if is_first_hand && !self.knows(serial) {
             self.inbox.add_first_hand(serial, len, &payload, true);
         }
-        serial > self.serial
+        Some(serial)
+    }
+
+    /// Each run begins afresh with the latest epoch that it brings, so a false one outlasts no beacon.
+    fn take_hearsay(&mut self, run: Run, (serial, len): (Serial, u16), payload: &[u8]) {
+        (self.onward).take_if(|it| it.run != run || it.serial < serial);
+        let onward = (self.onward).get_or_insert_with(|| Onward::new(run, serial, len));
+        if (onward.serial, onward.len) != (serial, len) {
+            return;
+        }
+        if self.passes_beacons_on {
+            onward.hear(payload);
+        }
+        if !self.knows(serial) {
+            self.inbox.add_beacons_hearsay(serial, len, payload);
+        }
     }
 
     fn hear_gossip(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) -> Option<()> {
@@ -302,6 +341,11 @@ impl Courier {
             }
         }
         Some(())
+    }
+
+    /// Whether beacons have brought enough pieces of a later epoch, which are yet to be taken.
+    pub(crate) fn has_begun_epoch(&self) -> bool {
+        self.inbox.has_begun_epoch()
     }
 
     /// Enough pieces of an announcement, if there are. One of an epoch that has begun is
@@ -329,6 +373,12 @@ impl Courier {
         let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));
         (&self.of_run.get_or_insert_with(of_run).1, slot)
     }
+}
+
+fn pieces(fountain: &Fountain, payload: &mut [u8]) -> Header {
+    fountain.write(payload);
+    let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
+    Header { serial, content }
 }
 
 fn open(cipher: &Cipher, nonce: u64, frame: &[u8]) -> Option<(Header, Vec<u8>)> {

@@ -1,8 +1,11 @@
 //! One run's beacon brings the epoch in force to a station that was away.
 
-use quiet_mesh_core::{Class, Courier, Fountain, PhaseKind, StationId, Timing};
+use std::collections::BTreeMap;
+
+use quiet_mesh_core::{Class, Courier, Fountain, Keys, PhaseKind, Slot, StationId, Time, Timing};
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_sim::on_frames;
+use rand::prelude::*;
 
 use crate::announcements::noise;
 use crate::fence::{canyon, fleet};
@@ -94,5 +97,94 @@ fn a_beacon_of_over_one_short_frame_for_each_listener_takes_no_longer_than_a_sav
             assert!(more_ns <= timing.save_ns());
             assert_eq!(timing.period_ns, run_ns.next_multiple_of(1_000_000_000));
         }
+    }
+}
+
+/// Who hears whom in one beacon, with a tenth of all frames lost and a twentieth of the relays down.
+struct Beacon {
+    timing: Timing,
+    keys: Keys,
+    /// Of each station that is up.
+    places_m: BTreeMap<StationId, f64>,
+    /// Those of the relays, in order.
+    relays_m: Vec<f64>,
+    frames: Vec<(Slot, StationId, Vec<StationId>)>,
+    /// What its timetable counts on it to take across the fence.
+    carried: usize,
+}
+
+impl Beacon {
+    fn of(scenario: &Scenario, seed: u64) -> Self {
+        let (mut sim, mut random) = (fleet(scenario), StdRng::seed_from_u64(seed));
+        let places_m = (0..).zip(scenario.stations.iter().map(|it| it.place.x_m));
+        let mut places_m = BTreeMap::from_iter(places_m);
+        let relays = scenario.rovers().len() as StationId..places_m.len() as StationId;
+        let mut relays_m = Vec::from_iter(relays.clone().map(|id| places_m[&id]));
+        relays_m.sort_by(f64::total_cmp);
+        for id in relays.filter(|_| random.random_bool(0.05)) {
+            sim.crash(id);
+            places_m.remove(&id);
+        }
+        let (timing, mut frames) = (sim.fleet().timing().clone(), Vec::new());
+        // A rover listens in its first run.
+        while !matches!(sim.time(), Time::At { slot, .. } if slot >= timing.block(2).first_slot) {
+            sim.step(&mut on_frames(|it, _| {
+                let heard = it.listeners.iter().filter(|_| random.random_bool(0.9));
+                frames.push((it.slot, it.speaker, heard.copied().collect()));
+            }));
+        }
+        Beacon {
+            keys: sim[0].keys.clone(),
+            carried: sim.fleet().timetable().unwrap().carried_by_beacon(),
+            timing,
+            places_m,
+            relays_m,
+            frames,
+        }
+    }
+
+    /// The western `share` of the fence has missed a change of `len` bytes, and so have its rovers. Returns the
+    /// share of those stations that still lack it.
+    fn leaves_behind(&self, share: f64, len: usize, passes_on: bool) -> f64 {
+        let edge_m = self.relays_m[(share * self.relays_m.len() as f64) as usize];
+        let (is_far, bytes) = (|id: &StationId| self.places_m[id] < edge_m, noise(0, len));
+        let courier = |&id: &StationId| {
+            let serial = u64::from(!is_far(&id));
+            let current = Fountain::new(serial, &bytes);
+            let mut it = Courier::new(self.timing.clone(), id, 0, &[7; 32], serial, current);
+            it.passes_beacons_on = passes_on;
+            (id, it)
+        };
+        let mut couriers = BTreeMap::from_iter(self.places_m.keys().map(courier));
+        let mut frame = vec![0; self.timing.block(1).frame_len];
+        for (slot, speaker, listeners) in &self.frames {
+            let speaker = couriers.get_mut(speaker).unwrap();
+            assert!(speaker.frame(&self.keys, *slot, || true, &mut frame));
+            for id in listeners {
+                couriers
+                    .get_mut(id)
+                    .unwrap()
+                    .hear(&self.keys, *slot, &frame);
+            }
+        }
+        couriers.retain(|id, _| is_far(id));
+        let heard = couriers
+            .values_mut()
+            .filter_map(|it| it.take_pieces(true)?.decode());
+        1.0 - heard.filter(|it| *it == bytes).count() as f64 / couriers.len() as f64
+    }
+}
+
+/// A side with no quorum has under 48% of the relays. The length is that of a fleet's first theft.
+#[test]
+fn one_beacon_brings_a_change_to_all_of_a_side_that_has_missed_it() {
+    for (rovers, length_m) in [(12, 6e3), (200, 7.5e3), (800, 30e3)] {
+        let beacon = Beacon::of(&canyon(rovers, length_m, 1), 1);
+        assert!(beacon.carried >= 950);
+        for share in [0.2, 0.35, 0.46] {
+            let left = beacon.leaves_behind(share, 950, true);
+            assert!(left <= 0.01, "{left} of {share} of {length_m} m");
+        }
+        assert!(beacon.leaves_behind(0.46, 950, false) > 0.1);
     }
 }

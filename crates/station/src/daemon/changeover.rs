@@ -15,8 +15,8 @@ use super::gate::{Gate, GateOrders, planning};
 use super::{Shared, State, random_salt};
 use crate::Folder;
 use crate::fleet::{
-    Arrival, Identity, Outlook, RadioClock, Recovery, ShutOut, epochs, install_announcement,
-    note_in_force,
+    Arrival, Identity, Outlook, RadioClock, Recovery, Saving, ShutOut, epochs,
+    install_announcement, note_in_force,
 };
 
 impl Disk {
@@ -52,9 +52,14 @@ impl Disk {
             Err(refusal @ Refusal::OtherParent(_)) => return Err(refusal).context(cannot_install),
             Ok(None) | Err(_) => return Ok(()),
         };
+        let may_wait = source == Source::Beacon && shared.update(State::let_epoch_files_wait);
         let arrival = Arrival {
             recovery: Recovery { clock, fresh: None },
-            is_heard: true,
+            saving: if may_wait {
+                Saving::Later
+            } else {
+                Saving::IfPossible
+            },
             named,
             ..Arrival::by(source)
         };
@@ -155,7 +160,11 @@ impl Disk {
         move_gate(shared, &next);
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
-        let erased = former.map_or_else(|| self.erase_ended(), |_| Ok(()));
+        let waits = shared.update(|it| it.has_missed_commit_of(&next) && it.let_epoch_files_wait());
+        let erased = match former.is_some() || waits {
+            true => Ok(()),
+            false => self.erase_ended(),
+        };
         shared.update(|state| {
             let salt = shared.gate().draws.salt;
             state.begin_epoch((keys.clone(), salt), recent, changes, next)?;
@@ -243,6 +252,12 @@ impl State {
         self.pending
             .as_ref()
             .filter(|_| self.changes.next().is_some())
+    }
+
+    /// Whether it has only heard of the commit that begins `next`, so that a run of that may be under way.
+    fn has_missed_commit_of(&self, next: &Identity) -> bool {
+        let named = self.node.last_commit().and_then(|it| it.command);
+        next.is_announced() && named.is_none_or(|it| it.serial != next.serial())
     }
 
     pub(super) fn gate_orders(&self) -> GateOrders {

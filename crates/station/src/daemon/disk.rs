@@ -58,6 +58,7 @@ impl Disk {
                     }
                     erased = erased.and(self.erase_in_waiting(shared, &identity));
                     let saved = epochs::save_all(&self.folder);
+                    shared.update(|it| it.epoch_files_wait = false);
                     report(shared, DiskTask::EraseKeys, erased.and(saved));
                 }
                 // Without the note, a restarted station only waits for the clock.

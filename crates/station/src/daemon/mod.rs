@@ -36,7 +36,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
-use quiet_mesh_core::change::Standing;
+use quiet_mesh_core::change::{Source, Standing};
 use quiet_mesh_core::{
     Boot, Catalog, ClockStep, Node, Record, Run, StoreError, Time, erase_stack, erasing_stack,
     first_write,
@@ -45,7 +45,9 @@ use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
 use crate::binding::Binding;
-use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
+use crate::fleet::{
+    Arrival, Identity, KeyFile, Outlook, SEEDED, Saving, epochs, install_announcement,
+};
 use crate::folder::{Lock, sync};
 use crate::key_list::KeyList;
 use crate::machine::Machine;
@@ -120,6 +122,19 @@ impl Daemon {
         let store = DiskStore::open_in(volume, folder, &identity);
         let store = store.map_err(|error| folder.unusable_store(error))?;
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
+        // If this fails, the next beacon brings the epoch again.
+        if let Ok(Some(announcement)) = store.unsaved_epoch() {
+            let arrival = Arrival {
+                saving: Saving::IfPossible,
+                ..Arrival::by(Source::Beacon)
+            };
+            drop(install_announcement(
+                folder,
+                &announcement,
+                arrival,
+                catalog,
+            ));
+        }
         let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         let home = (binding.home(folder)).context("cannot read the identity's folder")?;
         let mut mark = MarkFile::open(folder);

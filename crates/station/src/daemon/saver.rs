@@ -10,7 +10,7 @@ use super::saves::Save;
 use super::{Shared, State};
 use crate::Folder;
 use crate::binding::Binding;
-use crate::fleet::epochs;
+use crate::fleet::{epochs, unsaved};
 use crate::key_list::KeyList;
 use crate::mark::MarkFile;
 use crate::store::{Fault, Notes, RunNote};
@@ -78,7 +78,11 @@ pub(super) fn step(
         };
         let mut prepared = save.prepare(&shared.store);
         let runs = prepared.outcomes().iter().map(|it| it.run);
+        let (identity, pending, waits) =
+            shared.update(|it| (it.identity.clone(), it.pending.clone(), it.epoch_files_wait));
+        let is_noted = waits && unsaved::has(&identity.path);
         let notes = Notes {
+            unsaved_epoch: is_noted.then(|| identity.announcement().ok()).flatten(),
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
             taken_back_from: prepared.taken_back_from(),
         };
@@ -87,11 +91,12 @@ pub(super) fn step(
             // The store has them too.
             drop(folder.keep_link_estimates(copy));
         }
-        let epoch = shared.lock().identity.path.clone();
-        let unsaved = epochs::save(&epoch).err();
-        let pending = shared.lock().pending.clone();
+        let unsaved = match notes.unsaved_epoch {
+            Some(_) => None,
+            None => epochs::save(&identity.path).err(),
+        };
         // Until this succeeds the station does not say that it holds that epoch.
-        pending.iter().for_each(|it| drop(epochs::save(&it.path)));
+        (pending.iter().filter(|_| !waits)).for_each(|it| drop(epochs::save(&it.path)));
         let mut records = prepared.write().into_iter().flatten();
         let mark = records.find(|it| it.0 == Record::Mark);
         let mark = mark.map(|it| Record::Mark.decode(&it.1).expect("the node has encoded it"));

@@ -43,6 +43,8 @@ pub(crate) struct State {
     /// Whether the disk says that it has never heard its own epoch to be in force.
     pub(super) is_awaited: bool,
     pub(super) former: Option<Former>,
+    /// Whether an epoch that a beacon has brought is saved, and the one before it erased, only with the run's keys.
+    pub(super) epoch_files_wait: bool,
     pub shut_out: Option<ShutOut>,
     /// The gate's.
     pub(super) silence: Option<Silence>,
@@ -190,6 +192,7 @@ impl State {
             pending: None,
             saved_standing: None,
             former,
+            epoch_files_wait: false,
             shut_out: None,
             silence: None,
             doubts_fix: false,
@@ -488,6 +491,7 @@ impl State {
             pending: _,
             saved_standing: _,
             is_awaited: _,
+            epoch_files_wait: _,
             shut_out: _,
             // The radio's thread renews these.
             silence: _,
@@ -584,8 +588,9 @@ impl State {
             let write = self.poll_save();
             self.saves.begin(write.or(probes.then_some(Save::Probe)));
         }
+        let is_off_air = !self.in_step && !self.epoch_files_wait;
         let is_over =
-            |run: &mut Run| Some(*run) <= self.last_run || *run < self.keys_from || !self.in_step;
+            |run: &mut Run| Some(*run) <= self.last_run || *run < self.keys_from || is_off_air;
         if self.chores.keys_after.take_if(is_over).is_some() {
             (self.chores.keys, self.chores.spent) = (true, self.last_run);
         }
@@ -600,10 +605,21 @@ impl State {
         }
         self.keys_from = run;
         let fleet = &self.identity.fleet;
-        match fleet.fence().is_some() && fleet.is_rover(self.identity.id()) && !self.clock_waits {
+        let is_busy = fleet.fence().is_some() && fleet.is_rover(self.identity.id());
+        match is_busy && !self.clock_waits || self.epoch_files_wait {
             true => _ = self.chores.keys_after.get_or_insert(run),
             false => self.chores.keys = true,
         }
+    }
+
+    /// Has the files of a later epoch wait as those keys do, if the station's own is saved. Returns whether they wait.
+    pub(super) fn let_epoch_files_wait(&mut self) -> bool {
+        self.epoch_files_wait =
+            self.identity.fleet.fence().is_some() && !unsaved::has(&self.identity.path);
+        if self.epoch_files_wait {
+            self.chores.keys_after = Some(self.last_run.map_or(0, |it| it + 1));
+        }
+        self.epoch_files_wait
     }
 
     /// Whether the keys of `run` itself are to be erased.

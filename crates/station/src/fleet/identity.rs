@@ -203,6 +203,11 @@ impl Identity {
         }
     }
 
+    /// Whether the epoch has come over the air, or could have.
+    pub fn is_announced(&self) -> bool {
+        self.extras.contains(&ANNOUNCEMENT)
+    }
+
     pub fn is_entered(&self) -> bool {
         unsaved::exists(&self.path.join(ENTERED))
     }

@@ -160,9 +160,17 @@ pub(crate) struct Arrival<'a> {
     pub recovery: Recovery<'a>,
     /// An empty file that the epoch has from the start.
     pub mark: Option<&'static str>,
-    /// Whether this is the station's own process, which keeps in memory an epoch that its disk does not take.
-    pub is_heard: bool,
+    pub saving: Saving,
     pub named: Option<Serial>,
+}
+
+/// When an epoch goes to the disk. Only the station's own process can keep one [in memory](super::unsaved).
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Saving {
+    Now,
+    IfPossible,
+    /// A run is under way in that epoch, and has no time for so many syncs.
+    Later,
 }
 
 impl Arrival<'_> {
@@ -171,7 +179,7 @@ impl Arrival<'_> {
             source,
             recovery: Recovery::default(),
             mark: None,
-            is_heard: false,
+            saving: Saving::Now,
             named: None,
         }
     }
@@ -272,9 +280,13 @@ pub(crate) fn install_announcement(
     let mut files = erasing_stack(files)?;
     let marks = arrival.marks(standing).chain(is_mended.then_some(MENDED));
     files.extend(marks.map(|it| (it.into(), Vec::new().into())));
+    if arrival.saving == Saving::Later && epochs.keep_unsaved(&card.roster, files.clone(), catalog)
+    {
+        return Ok(installed);
+    }
     match epochs.install(catalog, |path| write_folder(path, &files)) {
         Err(error)
-            if arrival.is_heard
+            if arrival.saving != Saving::Now
                 && error.is::<io::Error>()
                 && epochs.keep_unsaved(&card.roster, files, catalog) =>
         {

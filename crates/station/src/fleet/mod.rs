@@ -31,7 +31,7 @@ pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
-pub(crate) use install::{Arrival, ShutOut, install_announcement};
+pub(crate) use install::{Arrival, Saving, ShutOut, install_announcement};
 pub use install::{
     Installed, WITH_OLD_FOLDERS, catch_up, hand_announcement, install_epoch, replace_lost_epochs,
 };

@@ -1,8 +1,9 @@
-//! The files of epochs that were announced while the disk took no write. They wait in memory, where
+//! The files of epochs that were announced while the disk took no write, or had no time. They wait in memory, where
 //! this process alone finds them under the paths that they will have.
 //!
 //! A restart goes back to the last epoch on the disk, and catches up from there. So until an epoch is
-//! [saved](super::epochs::save), no earlier one is erased, and the store takes no write in it.
+//! [saved](super::epochs::save), no earlier one is erased, and the store takes no write in it but with
+//! its [announcement](crate::store::Notes::unsaved_epoch).
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -7,11 +7,14 @@ use quiet_mesh_client::AbortReport;
 use quiet_mesh_core::{Outcome, Record, Run, StoreError};
 use serde::{Deserialize, Serialize};
 
-use super::frame::Frame;
+use super::frame::{Frame, Key};
 use super::{DiskStore, Fault};
 
 /// The kind that holds each [`RunNote`].
 pub(super) const NOTES: u8 = 252;
+
+/// Holds [`Notes::unsaved_epoch`].
+pub(super) const UNSAVED_EPOCH: Key = (251, 0);
 
 /// What the station knows of a run besides its outcome.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +42,8 @@ pub(crate) struct Notes {
     pub runs: Vec<(Run, RunNote)>,
     /// Any abort from this run on was saved on a wrong clock.
     pub taken_back_from: Option<Run>,
+    /// The announcement of the write's epoch, while the identity lacks that. A start installs it from here.
+    pub unsaved_epoch: Option<Vec<u8>>,
 }
 
 impl DiskStore {
@@ -56,7 +61,19 @@ impl DiskStore {
             let json = serde_json::to_vec(note).expect("plain data");
             frame.push((NOTES, *run), &json);
         }
+        if notes.unsaved_epoch != self.unsaved_epoch()? {
+            frame.push(
+                UNSAVED_EPOCH,
+                notes.unsaved_epoch.as_deref().unwrap_or_default(),
+            );
+        }
         Ok(frame)
+    }
+
+    /// That of the last write.
+    pub(crate) fn unsaved_epoch(&self) -> Result<Option<Vec<u8>>, StoreError> {
+        let (kind, index) = UNSAVED_EPOCH;
+        Ok(self.find(kind, index..=index, |_, bytes| Some(bytes.to_vec()))?)
     }
 
     /// Those of `runs` that the station has played to their ends.
@@ -98,8 +115,8 @@ fn a_doubted_abort_is_erased_unless_it_brought_an_order() {
         store.save(&vec![(Record::Outcome(run), bytes)]).unwrap();
     }
     let notes = Notes {
-        runs: Vec::new(),
         taken_back_from: Some(4),
+        ..Notes::default()
     };
     store.save_noted(&Vec::new(), &notes, || ()).unwrap();
     let kept = [4, 5].map(|run| Outcome::load(run, &store).unwrap().is_some());

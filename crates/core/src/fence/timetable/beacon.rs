@@ -1,10 +1,11 @@
 //! The size of the beacon.
 //!
 //! Each epoch makes the pieces of the last one useless, and one may begin with every run. So a station
-//! that was away must get a whole announcement from one run's beacon.
+//! that was away must get a whole announcement from one run's beacon, and so must a part of the fence.
 
 use super::load::Load;
 use super::shape::Shape;
+use super::waves::CYCLE;
 use crate::TAG_LEN;
 use crate::wire::pieces::announced_in;
 
@@ -38,6 +39,13 @@ pub(super) struct Size {
 
 fn round(shape: Shape) -> usize {
     shape.heartbeat_slots.min(ROUND)
+}
+
+/// The bytes of an announcement that the waves of a beacon take from the centre to the fence's ends. Half of
+/// their frames are left for those that are lost, and for turns of stations that are down or have yet to hear any.
+pub(super) fn carried_across(shape: Shape, it: Size) -> usize {
+    let frames = it.slots.saturating_sub(shape.crossing) * shape.pace / (2 * CYCLE);
+    frames / 2 * announced_in(it.body_len + TAG_LEN)
 }
 
 /// What every run has time for.
@@ -78,5 +86,8 @@ pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
     };
     let lens = (0..=MOST_LEN.min(radio.max_frame_len - TAG_LEN)).step_by(TAG_LEN);
     let sizes = (lens.filter(|len| announced_in(len + TAG_LEN) > 0)).filter_map(with_len);
-    (sizes.chain([least]).min_by_key(|&it| (lacked(it), ns(it)))).expect("the least is one")
+    // Stations pass it on beyond the centre's reach, and only a whole cycle gives each of them a turn.
+    let is_short = |it: Size| shape.crossing > 1 && it.slots < CYCLE;
+    let best = (sizes.chain([least])).min_by_key(|&it| (lacked(it), is_short(it), ns(it)));
+    best.expect("the least is one")
 }

@@ -297,6 +297,14 @@ impl Timetable {
         (size.slots, size.body_len)
     }
 
+    /// The longest announcement that one beacon takes across the fence, from station to station.
+    pub fn carried_by_beacon(&self) -> usize {
+        let &Block {
+            slots, body_len, ..
+        } = self.first(Stage::Beacon);
+        beacon::carried_across(self.sizing.shape, beacon::Size { slots, body_len })
+    }
+
     /// None if no beacon has that size.
     pub(crate) fn with_beacon(mut self, slots: usize, body_len: usize) -> Option<Self> {
         let size = beacon::Size { slots, body_len };

@@ -50,7 +50,6 @@ struct Slotting {
     /// The stations that each one reaches at full power.
     links: Vec<Vec<Index>>,
     turns: Vec<u64>,
-    beacon_turns: Vec<u64>,
     depths_m: Vec<f64>,
     ranks: Vec<u16>,
     shape: Shape,
@@ -188,7 +187,6 @@ impl Layout {
         };
         Slotting {
             turns: waves.turns,
-            beacon_turns: waves.beacon_turns,
             depths_m: waves.depths_m,
             links,
             rolls,
@@ -327,9 +325,9 @@ impl Layout {
         &self.slotting().links[usize::from(station)]
     }
 
-    /// Whether it speaks at `offset` in the beacon.
+    /// Whether it speaks at `offset` in the beacon. That comes before the roll call, so nobody takes another's turns.
     pub(crate) fn sends_beacon(&self, station: Index, offset: usize) -> bool {
-        self.slotting().beacon_turns[usize::from(station)] >> (offset % CYCLE) & 1 == 1
+        self.turns(station) >> (offset % CYCLE) & 1 == 1
     }
 
     /// Its turns in a cycle of the waves while all are up, as bits.

@@ -64,8 +64,6 @@ const LINK: f64 = 0.9;
 pub(super) struct Waves {
     /// Bit `i` is set if the station speaks in slot `i` of an outward cycle.
     pub turns: Vec<u64>,
-    /// The same in the beacon, which need go no way, so that every place hears as many slots as it can.
-    pub beacon_turns: Vec<u64>,
     /// How far each station is from the centre, along the fence.
     pub depths_m: Vec<f64>,
     /// The same from the middle, which need not be the centre. Slots are given out in this order, and rovers go by
@@ -152,13 +150,6 @@ impl Waves {
         pieces.sort_unstable();
         Waves {
             turns,
-            beacon_turns: give_turns(
-                links,
-                &vec![0.0; places.len()],
-                &vec![false; places.len()],
-                is_guard,
-                [0.0; 2],
-            ),
             depths_m,
             from_middle_m,
             crossing: crossing * (2 * turnaround - slowness) as usize / slowness as usize,
