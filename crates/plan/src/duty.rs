@@ -59,7 +59,8 @@ impl Metered {
                 let alike = phases.iter().filter(|it| it.kind == kind && !it.is_retry);
                 alike.map(|it| it.ns()).sum::<u64>() as f64
             });
-            to_ns / from_ns
+            // A phase that only a retry has takes no time in a plain run.
+            to_ns / from_ns.max(1.0)
         };
         let slower = other.planned_seconds() / self.timing.planned_seconds();
         let mut duties = self.duties.clone();
