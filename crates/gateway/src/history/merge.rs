@@ -3,6 +3,7 @@
 //! A backup is never changed in place: a new file takes its name once that has been read back from the medium.
 
 use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::time::Duration;
@@ -26,6 +27,9 @@ const BACKED_UP: &str = "backed-up";
 
 /// How long a backup waits to leave that note with a gateway that is writing.
 const NOTE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A medium and BLAKE3 are both several times faster with so many bytes at once.
+const STRIDE: usize = 1 << 18;
 
 /// What a backup or a restore has done.
 pub struct Merged {
@@ -154,7 +158,7 @@ impl History {
     }
 
     fn digest(&self) -> Result<String> {
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = BufWriter::with_capacity(STRIDE, blake3::Hasher::new());
         let sql = "SELECT name FROM main.sqlite_schema WHERE type = 'table' ORDER BY name";
         for table in self.all(sql, |it| Ok(it.get::<_, String>(0)?))? {
             let rule = match &*table {
@@ -172,16 +176,14 @@ impl History {
                             ValueRef::Real(it) => (2, it.to_bits(), &[][..]),
                             ValueRef::Text(it) | ValueRef::Blob(it) => (3, it.len() as u64, it),
                         };
-                        hasher
-                            .update(&[kind])
-                            .update(&number.to_le_bytes())
-                            .update(bytes);
+                        let parts = [&[kind][..], &number.to_le_bytes(), bytes];
+                        parts.iter().try_for_each(|it| hasher.write_all(it))?;
                     }
                     Ok(())
                 },
             )?;
         }
-        Ok(hasher.finalize().to_string())
+        Ok(hasher.into_inner()?.finalize().to_string())
     }
 
     fn add_to_live(&self, path: &Path, flaws: &Flaws) -> Result<usize> {
@@ -241,7 +243,7 @@ impl History {
         // SQLite would take one that an earlier attempt has left for this file's.
         drop(fs::remove_file(format!("{}-journal", draft.display())));
         if let Some(old) = old {
-            std::io::copy(&mut File::open(path)?, &mut file)?;
+            io::copy(&mut File::open(path)?, &mut file)?;
             drop(lchown(draft, Some(old.uid()), Some(old.gid())));
         }
         drop(file);
@@ -331,6 +333,8 @@ fn read_afresh(path: &Path) -> Result<usize> {
     let file = File::open(path)?;
     file.sync_all()?;
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    // SQLite would ask the medium for one page at a time, and out of order.
+    io::copy(&mut BufReader::with_capacity(STRIDE, &file), &mut io::sink())?;
     drop(file);
     let history = History::open(path)?;
     match history.check()?.told(path) {
