@@ -10,7 +10,8 @@ Three costs grew faster than their work. `benches/costs` measures each on real p
 | The rover's CPU for each order | 0.7 ms, as for an input | 1.7 ms | 2.2 ms | 1.0 ms |
 | The gateway's reads in a run, after 13,000 runs of 800 rovers | 0.5 MB, as after 200 runs | 59 MB | 62 MB | 0.8 MB |
 | Its CPU in that run | 22 ms, as after 200 runs | 124 ms | 126 ms | 30 ms |
-| CPU of the gateway and its rover in a second while 10,000 inputs wait | 3 to 4 ms, as with none | 160 ms | 154 ms | 12 ms |
+| CPU of the gateway and its rover in a second while 10,000 inputs wait | 3 to 4 ms, as with none | 160 ms | 154 ms | 10 ms |
+| The same while the rover has no clock, so that all are queued, and their first answers go out | 3 ms | 121 ms | Not measured | 13 ms |
 
 ## The outbox
 
@@ -50,6 +51,10 @@ The gateway asked its rover after every open request whenever ten times the last
 
 It now keeps those as sets, and asks after all only when the station's state changes. In between it asks after 64 of each kind every 2 s: the oldest, the newest, and others in turn. If any has news, it asks after all before it sends any again.
 With up to 64 open requests of a kind, nothing has changed. With more, an order that another client withdraws may be noticed only at the next run.
+That mended only the inputs that the rover had taken. With a rover that has no clock, the same 10,000 still cost 106 ms a second. Each batch of 64 answers was found by a pass through all, and so was each try of the queue.
+The requests now list the places that have changed, which left 64 ms. A queue that did not move also rests for 0.1 ms for each request in it, unless a new one comes or the station's state changes. So up to 1,000 are tried as often as before.
+Those figures are of `benches/costs waiting` with its channel killed, and were taken over 8 to 30 s.
+
 A count of writes in the station's status would need no sample. But a deadline, a restart and a shut-out change fates with no write, and each cause that the count missed would be silent.
 
 ## The other interfaces
@@ -70,5 +75,5 @@ Against 0.15.0, in release builds played side by side. Figures are CPU, but for 
 | The next | 0.2 s | 2.6 s |
 | `restore` | 0.3 s | 1.2 s |
 
-A backup is the widest gap, and is the price of checking every row and reading the new file back. It grows with the history and not with what is new, since a backup is never changed in place.
-A rover's [erasing of records](bugs/a-backup-silenced-a-rover-s-api.md) was the one other cost that was mended.
+A backup is the widest gap, and is the price of checking every row and reading the new file back. Reading it from the medium in one sweep, and hashing in large parts, then took the next backup from 2.3 s of CPU to 1.4, and from 3.5 s in all to 1.5. It still grows with the history and not with what is new, since a backup is never changed in place.
+A rover's [erasing of records](bugs/a-backup-silenced-a-rover-s-api.md) was also mended.

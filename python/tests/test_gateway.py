@@ -405,3 +405,18 @@ def test_a_low_battery_and_a_dead_relay_are_to_be_visited(site: Camp) -> None:
     metrics = site.get(f"{url}metrics") + "\n"
     assert f'quiet_mesh_battery_ratio{{station="{low}"}} 0.1\n' in metrics
     assert passes_promtool(metrics)
+
+
+def test_a_gateway_with_many_open_orders_hears_of_a_withdrawal_before_the_next_run(
+    camp: Camp,
+) -> None:
+    camp.catch_up(1)
+    camp.broker().gateway()
+    camp.logged("gateway", "the broker is connected")
+    base = camp.subscribe()
+    for key in range(100):
+        base.send("order", json.dumps({"key": f"o{key}", "to": 1 + key % 3, "text": "stop"}))
+    base.wait(FATE, key="o99", fate="waiting")
+    for key in ("o40", "o70"):
+        camp.run(f"order fleet/station-0 --withdraw --key {key}")
+        base.wait(FATE, key=key, fate="withdrawing")

@@ -12,8 +12,8 @@ pub(crate) struct OpenRequests {
     sets: BTreeMap<Set, BTreeSet<u64>>,
     /// Each field's readings.
     readings: BTreeMap<String, BTreeSet<u64>>,
-    /// Grows with each change.
-    edition: u64,
+    /// The places that have changed since they were last [taken](Self::take_changed).
+    changed: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +50,7 @@ impl OpenRequests {
     }
 
     pub fn remove(&mut self, place: u64) -> Option<Request> {
-        self.edition += 1;
+        self.changed.insert(place);
         let request = self.by_place.remove(&place)?;
         (self.sets.values_mut()).for_each(|it| _ = it.remove(&place));
         if let Some(field) = request.reading()
@@ -63,15 +63,9 @@ impl OpenRequests {
         Some(request)
     }
 
-    pub fn clear(&mut self) {
-        *self = OpenRequests {
-            edition: self.edition + 1,
-            ..Self::default()
-        };
-    }
-
-    pub fn edition(&self) -> u64 {
-        self.edition
+    /// Only the one who answers their senders takes them.
+    pub fn take_changed(&mut self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.changed)
     }
 
     pub fn places(&self, set: Set) -> &BTreeSet<u64> {
@@ -180,10 +174,11 @@ mod tests {
     fn the_sets_follow_each_change_of_a_request() {
         let reading = |key| format!(r#"{{"set": 1, "field": "priority", "key": "{key}"}}"#);
         let mut open = open_with(["a", "b"].map(|it| (Kind::Input, reading(it))));
-        let (mut last, edition) = (open[&1].clone(), open.edition());
+        assert_eq!(open.take_changed(), [0, 1].into());
+        let mut last = open[&1].clone();
         last.refuse_again("overflow");
         open.insert(last);
-        assert!(open.edition() > edition);
+        assert_eq!(open.take_changed(), [1].into());
         let sets = [
             Set::Queued,
             Set::UnderWay(Kind::Input),

@@ -28,6 +28,9 @@ const BATCH: usize = 64;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// A pass through a queue that is held up takes about a two-hundredth of this for each request.
+const REST_FOR_EACH: Duration = Duration::from_micros(100);
+
 /// A station that is shut out says so only to one who waits. A pass does for one request of each kind.
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -180,7 +183,9 @@ impl Requests {
         }
         changes.push((TAKEN.into(), json!(taken)));
         // A write that fails ends the gateway, which must send nothing that it has not saved.
-        self.store.change(changes).inspect_err(|_| open.clear())?;
+        self.store
+            .change(changes)
+            .inspect_err(|_| *open = OpenRequests::default())?;
         self.taken.store(taken, Relaxed);
         Ok(())
     }
@@ -422,22 +427,26 @@ impl Requests {
 pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
     let (mut asked_in, mut ask_at) = (None, Instant::now());
     let (requests, mut sampler) = (&gateway.requests, Sampler::default());
+    // While nothing new is taken, a queue that is held up rests until then.
+    let (mut rest, mut trouble) = (None, None);
     loop {
-        let (mut has_moved, mut trouble) = (false, None);
-        let has_requests =
-            (Kind::ALL.iter()).any(|&it| !requests.lock().places(Set::UnderWay(it)).is_empty());
+        let mut has_moved = false;
+        let is_under_way = |&kind: &Kind| !requests.lock().places(Set::UnderWay(kind)).is_empty();
+        let has_requests = Kind::ALL.iter().any(is_under_way);
+        trouble.take_if(|_| !has_requests);
         let now = gateway.dates().latest().map(Receipt::since);
         let status = (has_requests || gateway.keys.is_behind(now)).then(|| gateway.status());
         // With nothing to send, a station that is off holds nothing up.
         if let Some(it) = status.filter(|it| has_requests || it.is_ok()).transpose()? {
             requests.compare_keys(gateway, &it)?;
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
-            let began = Instant::now();
+            let (began, taken) = (Instant::now(), requests.taken());
             if asked_in != state {
                 (has_moved, trouble) = requests.advance(gateway, &it, requests.under_way())?;
                 // Thousands of open inputs must not keep a rover busy until its next run.
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
-            } else {
+                rest = None;
+            } else if rest.is_none_or(|(taken_then, until)| taken != taken_then || began >= until) {
                 let mut sample = BTreeSet::new();
                 if began > ask_at {
                     (sample, ask_at) = (sampler.draw(&requests.lock()), began + ASK_AGAIN);
@@ -446,12 +455,14 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
                 (has_moved, trouble) = progress;
                 // So a lost request is not sent again ahead of an earlier one that is lost too.
                 asked_in.take_if(|_| has_news);
+                let queued = requests.lock().places(Set::Queued).len() as u32;
+                rest = (!has_moved).then(|| (taken, began + queued * REST_FOR_EACH));
             }
         }
         if !gateway.has_broker {
             requests.close_orders()?;
         }
-        gateway.view().report(Part::Delivery, trouble);
+        gateway.view().report(Part::Delivery, trouble.clone());
         if !has_moved {
             std::thread::sleep(PAUSE);
         }

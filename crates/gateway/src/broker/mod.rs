@@ -7,7 +7,7 @@ mod inbound;
 mod outbound;
 mod records;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -62,8 +62,8 @@ struct Session<'a> {
     /// What this connection has said of each topic of state, and of each open request.
     said: HashMap<String, Value>,
     answered: HashMap<u64, (Value, bool)>,
-    /// The edition of the open requests of which it has said all.
-    answered_in: Option<u64>,
+    /// The places of the requests whose answers may have changed since.
+    unanswered: BTreeSet<u64>,
     /// The topics on which the broker has since had something else, and when any was last said again.
     overwritten: HashSet<String>,
     said_again_at: Option<Instant>,
@@ -135,7 +135,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         has_displaced: false,
         said: HashMap::new(),
         answered: HashMap::new(),
-        answered_in: None,
+        unanswered: BTreeSet::new(),
         overwritten: HashSet::new(),
         said_again_at: None,
         view_edition: None,
@@ -169,12 +169,8 @@ impl Session<'_> {
     fn publish_from_store(&mut self) -> Result<()> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
-        (
-            self.said,
-            self.answered,
-            self.answered_in,
-            self.records.done,
-        ) = Default::default();
+        (self.said, self.answered, self.records.done) = Default::default();
+        self.unanswered = self.gateway.requests.lock().keys().copied().collect();
         self.dating.is_due = true;
         self.greet()?;
         self.gateway.ask_the_time()?;

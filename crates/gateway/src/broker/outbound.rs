@@ -89,26 +89,33 @@ impl Session<'_> {
             .then_some(other.run)
     }
 
+    /// The first requests whose answers are not what this connection has said.
+    fn next_news(&mut self) -> Vec<Request> {
+        let (mut open, mut news) = (self.gateway.requests.lock(), Vec::new());
+        for place in open.take_changed() {
+            match open.contains_key(&place) {
+                true => _ = self.unanswered.insert(place),
+                false => _ = self.answered.remove(&place),
+            }
+        }
+        while news.len() < BATCH
+            && let Some(place) = self.unanswered.pop_first()
+        {
+            let told = self.answered.get(&place);
+            let is_new = |it: &&Request| told.is_none_or(|told| !it.was_told(told));
+            news.extend(open.get(&place).filter(is_new).cloned());
+        }
+        // The answer of one that is over becomes final with the time alone.
+        if self.unanswered.is_empty() {
+            let over = Kind::ALL.map(|kind| open.places(Set::Over(kind)));
+            self.unanswered.extend(over.into_iter().flatten());
+        }
+        news
+    }
+
     /// Returns whether there may be more. Thousands of answers must not hold up a result.
     pub(super) fn publish_fates(&mut self) -> Result<bool> {
-        let open = self.gateway.requests.lock();
-        let is_new = |it: &&Request| {
-            self.answered
-                .get(&it.place)
-                .is_none_or(|told| !it.was_told(told))
-        };
-        // Only the answer of one that is over changes with the time alone.
-        let over = Kind::ALL.map(|kind| open.places(Set::Over(kind)));
-        if self.answered_in == Some(open.edition())
-            && !over.into_iter().flatten().any(|it| is_new(&&open[it]))
-        {
-            return Ok(false);
-        }
-        let news = open.values().filter(is_new);
-        let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
-        self.answered.retain(|place, _| open.contains_key(place));
-        self.answered_in = news.is_empty().then(|| open.edition());
-        drop(open);
+        let (news, mut over) = (self.next_news(), Vec::new());
         let is_behind = news.len() == BATCH;
         // A reading that is sent after this answer must be dated after it.
         if news

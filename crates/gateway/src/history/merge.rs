@@ -334,7 +334,10 @@ fn read_afresh(path: &Path) -> Result<usize> {
     file.sync_all()?;
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     // SQLite would ask the medium for one page at a time, and out of order.
-    io::copy(&mut BufReader::with_capacity(STRIDE, &file), &mut io::sink())?;
+    io::copy(
+        &mut BufReader::with_capacity(STRIDE, &file),
+        &mut io::sink(),
+    )?;
     drop(file);
     let history = History::open(path)?;
     match history.check()?.told(path) {
