@@ -338,6 +338,64 @@ fn a_recording_has_one_distribution_whichever_rovers_and_two_callers_die_in_any_
     }
 }
 
+/// The chance of each recording of two polls, with two slots each. The listener names first the rover that it has not
+/// heard, and any rover may miss that echo. `stale` ones then keep the turns that they had.
+fn polled_recordings(deaths: [usize; 2], is_stale: bool) -> BTreeMap<Vec<bool>, f64> {
+    let law = Law::poll(3);
+    let record = |luck: &mut Path| {
+        let (mut recording, mut named, mut places) = (Vec::new(), vec![0, 1], [None; 2]);
+        for poll in 0..2 {
+            let (cycle, mut turn, mut heard) = (named.len().max(1), 0, Vec::new());
+            for (rover, place) in places.iter_mut().enumerate() {
+                let own = named.iter().position(|&it| it == rover);
+                *place = match luck.chance(0.7) {
+                    true => own.map(|it| (it, cycle)),
+                    false => place.filter(|_| is_stale),
+                };
+            }
+            for slot in 2 * poll..2 * poll + 2 {
+                let has_turn = |&it: &usize| {
+                    slot < deaths[it] && places[it].is_some_and(|(own, cycle)| turn % cycle == own)
+                };
+                let speakers = Vec::from_iter((0..2).filter(has_turn));
+                // A round of a poll is one of rovers with the weight 1, or one of callers.
+                if luck.chance(1.0 / law.slots_a_frame()) {
+                    recording.push(speakers.len() == 1);
+                    heard.extend(speakers.into_iter().filter(|_| luck.chance(0.9)));
+                    turn += 1;
+                } else {
+                    let is_one_call = luck.chance(1.0 / (law.slots_a_frame() - 1.0));
+                    recording.push(is_one_call && speakers.is_empty());
+                }
+            }
+            named.retain(|it| !heard.contains(it));
+        }
+        recording
+    };
+    let mut recordings = BTreeMap::new();
+    for (recording, chance) in outcomes(0, record) {
+        *recordings.entry(recording).or_default() += chance;
+    }
+    recordings
+}
+
+#[test]
+fn polls_that_follow_what_was_heard_have_one_distribution_unless_a_rover_keeps_old_turns() {
+    let leak = |is_stale| {
+        let empty = polled_recordings([0; 2], is_stale);
+        let distance = |deaths| {
+            let apart = polled_recordings(deaths, is_stale).into_iter();
+            apart
+                .map(|(it, chance)| (chance - empty[&it]).abs() / 2.0)
+                .sum()
+        };
+        let deaths = (0..25).map(|it| [it / 5, it % 5]);
+        deaths.map(distance).fold(0.0, f64::max)
+    };
+    assert!(leak(false) < ROUNDING, "{}", leak(false));
+    assert!(leak(true) > 0.01, "the control: {}", leak(true));
+}
+
 #[test]
 fn each_broken_rule_leaks() {
     let controls = [

@@ -10,7 +10,7 @@ use quiet_mesh_sim::{Sim, on_frames, player};
 use crate::fence::{canyon, counted, fleet, play_until};
 
 /// Each listener, its place, and how far it invites, with these stations `down`.
-fn invitations(scenario: &Scenario, down: &[StationId]) -> Vec<(StationId, Place, f64)> {
+pub fn invitations(scenario: &Scenario, down: &[StationId]) -> Vec<(StationId, Place, f64)> {
     let fence = scenario.fence().unwrap();
     let is_up = |it: u16| !down.contains(&fence.stations[usize::from(it)].id);
     let listeners = (0..).zip(&fence.stations).filter(|it| is_up(it.0));
@@ -26,7 +26,7 @@ fn invitations(scenario: &Scenario, down: &[StationId]) -> Vec<(StationId, Place
     }))
 }
 
-fn inviting(invitations: &[(StationId, Place, f64)], place: Place) -> Vec<StationId> {
+pub fn inviting(invitations: &[(StationId, Place, f64)], place: Place) -> Vec<StationId> {
     let near = invitations.iter().filter(|it| it.1.distance(place) < it.2);
     near.map(|it| it.0).collect()
 }
@@ -69,7 +69,7 @@ fn pitch_camps(scenario: &mut Scenario, camp: usize) {
 }
 
 /// Only posts that are much deafer than rovers find any. These hear as far as the widest cell of rover 0.
-fn post_the_holes(scenario: &mut Scenario) {
+pub fn post_the_holes(scenario: &mut Scenario) {
     let (cells, camp) = (invitations(scenario, &[]), scenario.stations[0].place);
     scenario.posts = Post::numbered(cells.iter().map(|it| it.1));
     let own = cells.iter().filter(|it| it.1.distance(camp) < it.2);

@@ -20,6 +20,7 @@ mod log;
 mod lost_runs;
 mod medium;
 mod orders;
+mod polls;
 mod receipts;
 mod repeats;
 mod reports;

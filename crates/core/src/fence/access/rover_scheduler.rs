@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::{Act, Borrowed, CellDraws, KeyedStream, StreamOwner};
 use crate::Slot;
 use crate::fence::Index;
-use crate::fence::timetable::{Block, Round, Stage, Timetable, Voice};
+use crate::fence::timetable::{Block, Contest, Round, Stage, Timetable, Voice};
 
 /// An invitation or an echo lets a rover speak for so many contests, of which the blobs count as the last. A design's
 /// `travel_m` is how far a rover may move in them.
@@ -150,7 +150,12 @@ impl RoverScheduler {
                     Turns::Some { own, cycle } => own >> (turn % cycle) & 1 == 1,
                     Turns::Contending | Turns::Granted => true,
                 };
+                // All in the cell must count alike, so it counts the turns of a borrowed half that it leaves to another.
+                turn += usize::from(choice.is_of_rovers);
                 let offset = choice.offset as usize;
+                if choice.voice == Voice::Silent || self.listener_at(offset) != Some(it.listener) {
+                    continue;
+                }
                 plan[offset] = match choice.voice {
                     Voice::Frame if takes_part => Act::Frame(()),
                     Voice::Noise if takes_part => Act::Noise(()),
@@ -159,7 +164,6 @@ impl RoverScheduler {
                 if turns == Turns::Contending && choice.voice == Voice::Frame && choice.is_quiet {
                     end = end.min(offset + 1);
                 }
-                turn += usize::from(choice.is_of_rovers);
             }
         }
         // Once it has likely been heard, it leaves the rest of the contest to others.
@@ -171,11 +175,9 @@ impl RoverScheduler {
     /// longer than the turnaround after an echo.
     pub fn draw_ahead(&mut self, timetable: &Timetable, block: &Block, draws: &dyn CellDraws) {
         let ahead = self.invitations.iter().filter_map(|(&colour, it)| {
-            let lot = self.lot(
-                block,
-                it,
-                block.stage == Stage::Contest && !timetable.is_hail(block),
-            );
+            let kind = timetable.contest(block);
+            let contends = matches!(kind, Some(Contest::Open | Contest::Knocks));
+            let lot = self.lot(block, it, contends);
             Some((lot, self.choices(timetable, block, draws, colour, lot)?))
         });
         self.ahead = ahead.collect();
@@ -183,11 +185,8 @@ impl RoverScheduler {
 
     fn lot(&self, block: &Block, to: &Invitation, contends: bool) -> Lot {
         let number = if contends { self.number } else { 0 };
-        let is_its = |&(half, ()): &(u8, ())| {
-            block.stage == Stage::Contest && self.listener_at(half.into()) == Some(to.listener)
-        };
         Lot {
-            borrowed: to.borrowed.map(|it| it.filter(is_its)),
+            borrowed: (to.borrowed).map(|it| it.filter(|_| block.stage == Stage::Contest)),
             block: block.index,
             listener: to.listener,
             salt: to.salt,

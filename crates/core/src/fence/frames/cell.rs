@@ -171,6 +171,11 @@ impl Frame for Entry {
     }
 }
 
+frame_without_fields! {
+    /// A rover's request to be polled.
+    Knock
+}
+
 /// What a listener tells its cell after each contest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Echo {
@@ -180,6 +185,8 @@ pub(crate) struct Echo {
     pub has_room: bool,
     /// The reservation that has each turn of the blobs, over and over.
     pub granted: Vec<usize>,
+    /// The rover that has each turn of the poll that follows, over and over.
+    pub polled: Vec<Sign>,
     /// At most [`ECHOED`].
     pub admitted: Vec<Admission>,
 }
@@ -197,6 +204,8 @@ impl Frame for Echo {
         3 * u8::BITS
             + 1
             + format.grants() as u32 * reservation
+            + width_of(format.polled as u64)
+            + format.polled as u32 * Sign::BITS
             + ECHOED as u32 * (reservation + Sign::BITS)
     }
 
@@ -210,6 +219,8 @@ impl Frame for Echo {
                 bits,
             );
         }
+        bits.put(self.polled.len() as u64, width_of(format.polled as u64));
+        self.polled.iter().for_each(|it| it.emit(bits));
         for admission in &self.admitted {
             emit_optional(Some(admission.reservation), format.reservation_bits(), bits);
             admission.rover.emit(bits);
@@ -223,10 +234,18 @@ impl Frame for Echo {
             oldest_ask: [a, b, c],
             has_room: bits.take_flag()?,
             granted: Vec::new(),
+            polled: Vec::new(),
             admitted: Vec::new(),
         };
         for _ in 0..format.grants() {
             (echo.granted).extend(parse_optional(reservations, width, bits)?);
+        }
+        let polled = bits.take(width_of(format.polled as u64))? as usize;
+        if polled > format.polled {
+            return Err(Malformed::OutOfRange);
+        }
+        for _ in 0..polled {
+            echo.polled.push(Sign::parse(bits)?);
         }
         while echo.admitted.len() < ECHOED
             && let Some(reservation) = parse_optional(reservations + 1, width, bits)?

@@ -32,6 +32,8 @@ pub(crate) struct Format {
     pub callers: usize,
     /// The reservations of a cell.
     pub reservations: usize,
+    /// The rovers that an echo names for a poll.
+    pub polled: usize,
     /// The stations on the roll of a verdict's sender. In the timetable's format it is the most.
     pub roll: usize,
     /// In bytes.

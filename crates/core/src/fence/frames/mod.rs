@@ -25,6 +25,7 @@ pub(crate) use blob_share::{BlobShare, Kind, Label};
 pub use cell::Borrowed;
 pub(crate) use cell::{
     Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
+    Knock,
 };
 pub(crate) use crossings::{
     Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, Summons, TextId, row_room,

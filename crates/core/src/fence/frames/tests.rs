@@ -19,6 +19,7 @@ const FORMAT: Format = Format {
     colours: 3,
     callers: 3,
     reservations: 40,
+    polled: 0,
     roll: 4,
     longest_row: 12,
     has_orders: true,
@@ -127,6 +128,7 @@ fn formats() -> impl Strategy<Value = Format> {
             colours,
             callers,
             reservations,
+            polled: roll % 13,
             roll,
             longest_row,
             has_orders,
@@ -377,6 +379,7 @@ fn call_requests_and_invitations() {
 #[test]
 fn frames_that_are_a_sign_and_little_else() {
     pin(Acknowledgement, "");
+    pin(Knock, "");
     pin(Decision, "");
     pin(Summons, "");
     let request = RetryRequest {
@@ -459,6 +462,7 @@ fn echo() {
             oldest_ask: [1, 2, 3],
             has_room: true,
             granted: vec![9],
+            polled: vec![],
             admitted,
         },
         "01020315000000000000000000000000000000000082959daaf440a70a0000000000000000000000",
@@ -469,12 +473,14 @@ fn echo() {
         let fields = (
             any::<([u8; 3], bool)>(),
             vec(0..format.reservations, 0..=format.grants()),
+            vec(signs(format.rovers), 0..=format.polled),
             vec(admitted, 0..=ECHOED),
         );
-        fields.prop_map(|((oldest_ask, has_room), granted, admitted)| Echo {
+        fields.prop_map(|((oldest_ask, has_room), granted, polled, admitted)| Echo {
             has_room,
             oldest_ask,
             granted,
+            polled,
             admitted,
         })
     });

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::beacon;
+use super::contests::{Contest, Contests};
 use super::law::Law;
 use super::load::Load;
 use super::shape::Shape;
@@ -33,16 +34,12 @@ const CONTESTS_A_REPORT: usize = 7;
 /// two rounds for the way there and back. With a tenth of all frames lost, twice as many fail once in 250.
 const RETRY_ROUNDS: usize = 4;
 
-/// Which contest is the [hail](Timetable::is_hail), and its rounds. A lone rover is heard in 99 of 100.
-const HAIL: usize = 1;
-const HAIL_ROUNDS: usize = 12;
-
 /// A run's blocks.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timetable {
     sizing: Sizing,
     format: Format,
-    contests: usize,
+    contests: Contests,
     budget: Budget,
     least_pace: usize,
     blocks: Vec<Block>,
@@ -59,6 +56,7 @@ impl Timetable {
     pub(crate) fn with_frames(shape: Shape, load: Load, lens: [usize; 2]) -> Option<Timetable> {
         let sizing = Sizing::new(shape, load);
         let (budget, spread) = (sizing.budget_with(lens[0])?, sizing.spread_with(lens[1])?);
+        let contests = Contests::new(shape, load, sizing.reservations);
         let mut it = Timetable {
             sizing,
             format: Format {
@@ -67,6 +65,7 @@ impl Timetable {
                 colours: shape.colours,
                 callers: shape.callers,
                 reservations: sizing.reservations,
+                polled: contests.polled(),
                 roll: ROLL,
                 longest_row: load.longest_row,
                 has_orders: load.bundle_len > 0,
@@ -74,7 +73,7 @@ impl Timetable {
                 blob_piece_len: budget.piece_len,
                 text_piece_len: spread.piece_len,
             },
-            contests: sizing.contests() + usize::from(load.has_hail()),
+            contests,
             budget,
             // A third more, since frames are lost.
             least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots[1]) * 4 / 3,
@@ -116,20 +115,24 @@ impl Timetable {
     }
 
     fn take_entries(&mut self) {
-        let shape = self.sizing.shape;
+        let (shape, contests) = (self.sizing.shape, self.contests);
         self.open_cells();
-        for nth in 0..self.contests {
+        for nth in 0..contests.count() {
             // None comes just before the last contest, whose invitation must last through the blobs.
-            if nth > 3 && (self.contests - nth) % CONTESTS_A_REPORT == 2 {
+            if nth > 3 && (contests.count() - nth) % CONTESTS_A_REPORT == 2 {
                 self.push::<frames::Gathered>(Stage::Reports, shape.colours);
             }
-            let rounds = match nth == HAIL && self.load().has_hail() {
-                true => self.sizing.rounds().min(HAIL_ROUNDS),
-                false => self.sizing.rounds(),
+            let slots = contests.rounds(nth) * shape.colours;
+            match contests.kind(nth) == Contest::Knocks {
+                true => self.push::<frames::Knock>(Stage::Contest, slots),
+                false => self.push::<frames::Entry>(Stage::Contest, slots),
+            }
+            // An echo that gives out turns is sent twice, since a rover that misses it wastes them.
+            let gives_turns = match nth + 1 < contests.count() {
+                true => contests.kind(nth + 1) == Contest::Poll,
+                false => !self.load().is_window,
             };
-            self.push::<frames::Entry>(Stage::Contest, rounds * shape.colours);
-            // A rover needs one of the last echoes for its turns in the blobs, so the very last is sent twice.
-            let rounds = 1 + usize::from(nth + 1 == self.contests);
+            let rounds = 1 + usize::from(gives_turns);
             self.push::<frames::Echo>(Stage::Echoes, rounds * shape.echo_slots);
         }
         self.push::<frames::CellBlob>(Stage::Blobs, self.budget.blobs);
@@ -379,7 +382,7 @@ impl Timetable {
 
     /// The contests of a run.
     pub fn contests(&self) -> usize {
-        self.contests
+        self.contests.count()
     }
 
     /// The fewest runs in which an announcement of `len` bytes goes from any station to all.
@@ -433,8 +436,8 @@ impl Timetable {
     /// it could admit the whole fleet, or it is filling at half the pace of a crowd's.
     pub(crate) fn has_room(&self, nth: usize, given: usize) -> bool {
         self.sizing.reservations == self.sizing.load.rovers
-            || 2 * given * self.contests <= self.sizing.reservations * nth
-                && 4 * nth < 3 * self.contests
+            || 2 * given * self.contests() <= self.sizing.reservations * nth
+                && 4 * nth < 3 * self.contests()
     }
 
     /// How many rovers' numbers are due by this slot of the gather, this `share` of the way out. Each is due
@@ -461,18 +464,26 @@ impl Timetable {
         blocks.map(|it| it.ns).sum()
     }
 
-    /// Whether `block` is the contest that only a rover with an announcement for the fence may enter. Posts hear when
-    /// a change takes force, so no crowd may keep that rover from a reservation.
-    pub fn is_hail(&self, block: &Block) -> bool {
-        (block.stage, block.nth) == (Stage::Contest, HAIL) && self.load().has_hail()
+    /// Which kind of contest `block` is, if any.
+    pub fn contest(&self, block: &Block) -> Option<Contest> {
+        (block.stage == Stage::Contest).then(|| self.contests.kind(block.nth))
     }
 
-    /// The law of a block in which cells are open. The ceiling rises as a full crowd would dwindle.
+    /// Whether a poll follows this `block` of echoes.
+    pub(crate) fn calls_poll(&self, block: &Block) -> bool {
+        block.nth + 1 < self.contests() && self.contests.kind(block.nth + 1) == Contest::Poll
+    }
+
+    /// Whether `block` is the [hail](Contest::Hail).
+    pub fn is_hail(&self, block: &Block) -> bool {
+        self.contest(block) == Some(Contest::Hail)
+    }
+
+    /// The law of a block in which cells are open.
     pub fn law(&self, block: &Block) -> Law {
-        if block.stage != Stage::Contest || self.is_hail(block) {
-            return Law::poll(self.sizing.shape.callers as u32);
+        match block.stage == Stage::Contest {
+            true => self.contests.law(block.nth),
+            false => Law::poll(self.sizing.shape.callers as u32),
         }
-        let left = 1.0 - (block.nth as f64 + 0.5) / self.contests as f64;
-        self.sizing.contest_for(left * self.reservations() as f64)
     }
 }

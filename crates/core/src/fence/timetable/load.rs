@@ -94,7 +94,7 @@ impl Load {
         }
     }
 
-    /// Whether one contest is the [hail](super::Timetable::is_hail). With shared blobs posts would hear who enters it.
+    /// Whether one contest is the [hail](super::Contest::Hail). With shared blobs posts would hear who enters it.
     pub(super) fn has_hail(&self) -> bool {
         self.row_size == RowSize::Full && !self.shares_blobs && !self.is_window
     }

@@ -2,6 +2,7 @@
 
 mod beacon;
 mod blocks;
+mod contests;
 mod law;
 mod layout;
 mod load;
@@ -14,12 +15,14 @@ mod window;
 
 pub use super::frames::ACCEPTORS;
 pub use blocks::Timetable;
+pub use contests::Contest;
+pub(crate) use contests::ROUNDS;
 pub use law::*;
 pub use layout::Layout;
 pub use load::Load;
 pub(crate) use pool::{POOLERS, PoolTurn};
 pub use shape::Shape;
-pub(crate) use sizing::{Budget, ROUNDS, SHORT_STATE};
+pub(crate) use sizing::{Budget, SHORT_STATE};
 pub(crate) use stage::Binding;
 pub use stage::{Block, Stage};
 pub(crate) use waves::CYCLE;

@@ -1,7 +1,7 @@
 //! How many slots each phase needs, and how long its frames should be.
 
 use super::law::Law;
-use super::load::{ANNOUNCEMENT_LEN, LEAST_CROWD, Load};
+use super::load::{ANNOUNCEMENT_LEN, Load};
 use super::pool::POOL_SLOTS;
 use super::shape::Shape;
 use super::waves::{BEST_PACE, CYCLE};
@@ -9,23 +9,6 @@ use crate::fence::frames::{Gathered, Piece, RowList, row_room};
 use crate::wire::SHORT_TAG_LEN;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
 use crate::{RowSize, quorum_of};
-
-/// The rounds of a contest between two echoes.
-pub(crate) const ROUNDS: usize = 16;
-
-/// Every fence allows for two contests of this length.
-const QUICK_CONTEST_NS: u64 = 220_000_000;
-
-/// A camp has two cells, or one and a half beside a listener that is down. A fleet of more camps than this counts
-/// on that. In any other, one cell has time for a whole crowd.
-const FEW_CAMPS: f64 = 13.0;
-
-/// A cell has time for so many frames beyond its share of a crowd.
-const SPARE_FRAMES: f64 = 4.0;
-
-/// The rovers of a crowd that speak at the ceiling. With fewer the callers take their rounds, and
-/// with more the law wastes rounds on collisions.
-const SPEAKERS: f64 = 3.0;
 
 /// A crossing has so many slots for each hop of a wave, for each frame of its load, and beyond those.
 /// With nothing lost a hop would take one, and a frame 2.4.
@@ -115,42 +98,12 @@ pub(super) struct SpreadSize {
     pub slots: [usize; 2],
 }
 
-/// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
-/// has a single cell. Many camps average out, and most of them share themselves between two.
-fn margin(crowd: usize, camps: f64) -> f64 {
-    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(0.55, 3.0) * libm::sqrt(crowd as f64)
-}
-
 impl Sizing {
     pub fn new(shape: Shape, load: Load) -> Sizing {
         Sizing {
             shape,
             load,
             reservations: load.crowd.min(load.rovers),
-        }
-    }
-
-    pub fn contests(&self) -> usize {
-        let crowd = self.reservations.max(LEAST_CROWD);
-        let camps = self.load.rovers as f64 / crowd as f64;
-        // A fence with no callers lends nothing.
-        let cells = (camps / FEW_CAMPS).clamp(1.0, if self.shape.callers > 1 { 1.5 } else { 1.0 });
-        let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
-        let [least, most] = [cells, 1.0].map(|cells| {
-            let frames = (crowd as f64 / cells).max(LEAST_CROWD as f64) + margin(crowd, camps);
-            libm::ceil(frames * slots_a_frame / self.rounds() as f64) as usize
-        });
-        most.min(least + usize::from(self.load.more_contests))
-    }
-
-    /// Those of a contest. The window's long frames must not make an invitation last longer than a fence allows.
-    pub fn rounds(&self) -> usize {
-        let round_ns =
-            |len| self.shape.colours as u64 * self.load.radio.slot_ns(len + SHORT_TAG_LEN);
-        let most_ns = (ROUNDS as u64 * round_ns(16)).max(QUICK_CONTEST_NS);
-        match self.load.is_window {
-            true => ((most_ns / round_ns(self.load.longest_row + 8)) as usize).clamp(1, ROUNDS),
-            false => ROUNDS.saturating_sub(self.load.fewer_rounds.into()).max(1),
         }
     }
 
@@ -193,11 +146,6 @@ impl Sizing {
 
     pub fn lap(&self) -> usize {
         self.shape.heartbeat_slots + self.flood()
-    }
-
-    pub fn contest_for(&self, crowd: f64) -> Law {
-        let ceiling = (SPEAKERS / crowd).min(1.0);
-        Law::contest(self.load.rovers as u32, self.shape.callers as u32, ceiling)
     }
 
     /// The slots in which so many frames cross the fence.

@@ -40,6 +40,15 @@ impl Player {
         }
     }
 
+    /// Begins the window with what the player of the `run` has learned of its cells.
+    pub fn go_on_from(&mut self, run: &Player) {
+        match (self, run) {
+            (Player::Relay(it), Player::Relay(run)) => it.go_on_from(run),
+            (Player::Rover(it), Player::Rover(run)) => it.go_on_from(run),
+            _ => unreachable!("a station has one role in a run"),
+        }
+    }
+
     pub fn blob_buffer_mut(&mut self) -> &mut BlobBuffer {
         match self {
             Player::Relay(it) => it.blob_buffer_mut(),

@@ -13,7 +13,7 @@ use crate::fence::Index;
 use crate::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
 use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
-use crate::fence::timetable::{Binding, Block, Layout, Timetable};
+use crate::fence::timetable::{self, Binding, Block, Layout, Timetable};
 use crate::wire::mix::mix;
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
@@ -49,6 +49,8 @@ pub struct Rover {
     /// The best of the run's first invitations. It cannot change once the rover may have spoken.
     name: Option<Name>,
     cells: BTreeMap<Index, Cell>,
+    /// In the window, each start of a listener that admitted it in the run, and so will poll it.
+    known_to: Vec<(Index, u64)>,
     /// Another start under its number: one that an earlier run has admitted near it, and one that this has.
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
@@ -65,6 +67,8 @@ struct Cell {
     borrowed: Borrowed<()>,
     has_room: bool,
     granted: Vec<usize>,
+    /// Its own in the poll that follows the last echo that it heard.
+    polled: Option<Turns>,
     /// The rover's reservation, and which echo it last heard.
     reservation: Option<usize>,
     echoed: usize,
@@ -109,6 +113,7 @@ impl Rover {
             blobs: BTreeMap::new(),
             name: None,
             cells: BTreeMap::new(),
+            known_to: Vec::new(),
             known_clone: None,
             heard_clone: None,
             spread: spread::Spread::default(),
@@ -116,6 +121,12 @@ impl Rover {
             layout,
             timetable,
         }
+    }
+
+    /// Begins the window with what it has learned in the `run`.
+    pub(super) fn go_on_from(&mut self, run: &Rover) {
+        let admitted = run.cells.iter().filter(|it| it.1.reservation.is_some());
+        self.known_to = Vec::from_iter(admitted.map(|(&listener, it)| (listener, it.salt)));
     }
 
     /// A rover that was paused may skip any blocks, but goes back to none.
@@ -181,6 +192,11 @@ impl Rover {
         if self.timetable.is_hail(&self.block) {
             let hails = self.announces && self.known_clone.is_none();
             return (hails && Some(cell.name) == self.name).then_some(Turns::Granted);
+        }
+        if self.timetable.contest(&self.block) == Some(timetable::Contest::Poll) {
+            // The turns of an earlier poll may be another rover's by now.
+            let is_current = cell.echoed + 1 == self.block.nth;
+            return cell.polled.filter(|_| is_current && self.entry.is_some());
         }
         let is_kept =
             |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
@@ -286,6 +302,9 @@ impl Rover {
             body,
         };
         match self.block.stage {
+            Contest if self.timetable.contest(&self.block) == Some(timetable::Contest::Knocks) => {
+                out.emit(&frames::Knock)
+            }
             Contest => out.emit(&self.entry_for(self.listener_at(offset)?)?),
             Blobs => out.emit(self.blobs.get(&offset)?),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
@@ -358,7 +377,9 @@ impl Rover {
             borrowed,
             has_room: false,
             granted: Vec::new(),
-            reservation: None,
+            polled: None,
+            reservation: (self.known_to.contains(&(from, salt)))
+                .then(|| self.timetable.reservations()),
             echoed: 0,
         };
         self.invite(from, salt, borrowed)?;
@@ -373,6 +394,12 @@ impl Rover {
         let cell = (self.cells.get_mut(&from).filter(is_inviter)).ok_or(Discard::Unrelated)?;
         self.asked = self.asked.max(echo.oldest_ask);
         (cell.echoed, cell.has_room, cell.granted) = (self.block.nth, echo.has_room, echo.granted);
+        let cycle = echo.polled.len();
+        let place = echo.polled.iter().position(|&it| it == self.sign);
+        cell.polled = place.map(|it| Turns::Some {
+            own: 1 << it,
+            cycle,
+        });
         for frames::Admission { reservation, rover } in echo.admitted {
             if rover == self.sign {
                 cell.reservation = Some(reservation);

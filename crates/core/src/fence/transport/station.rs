@@ -129,7 +129,8 @@ impl Fenced {
                 (run, timetable.clone()),
                 self.round.as_ref()?.voices.clone(),
             );
-            let player = self.new_player(own.clone())?;
+            let mut player = self.new_player(own.clone())?;
+            player.go_on_from(&self.round.as_ref()?.player);
             let round = Round::new(&self.fleet, own, voices, player, self.under_way_at_boot);
             let number = self.member.as_ref().map(|it| it.number);
             self.window = Some(Window::new(round, timetable, number).into());

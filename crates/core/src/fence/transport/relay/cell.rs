@@ -2,6 +2,7 @@
 
 use super::context::Context;
 use super::naming::AcceptorList;
+use super::poll::Poll;
 use super::reservation_table::ReservationTable;
 use crate::fence::Index;
 use crate::fence::access::{CallRequest, RelayScheduler};
@@ -14,12 +15,22 @@ const GRANTING_ECHOES: usize = 2;
 #[derive(Clone, Hash)]
 pub(super) struct Cell {
     reservations: ReservationTable,
+    poll: Poll,
 }
 
 impl Cell {
     pub fn new(context: &Context) -> Cell {
         Cell {
             reservations: ReservationTable::new(context.timetable.reservations()),
+            poll: Poll::default(),
+        }
+    }
+
+    /// Takes the rovers of its cell in the `run` to be there still.
+    pub fn go_on_from(&mut self, run: &Cell) {
+        for rover in run.reservations.rovers() {
+            self.reservations.expect(rover);
+            self.poll.add(rover);
         }
     }
 
@@ -70,17 +81,28 @@ impl Cell {
 
     pub fn admit(&mut self, rover: Sign, urgency: u8, announces: bool) {
         self.reservations.hear(rover, urgency, announces);
+        self.poll.note_heard(rover);
+    }
+
+    pub fn hear_knock(&mut self, rover: Sign) {
+        self.reservations.hear(rover, 0, false);
+        self.poll.add(rover);
     }
 
     pub fn begin_echoes(&mut self, context: &Context, block: &Block) {
         if block.nth + GRANTING_ECHOES >= context.timetable.contests() {
             self.reservations.grant(context.format().grants());
         }
+        let calls_poll = context.timetable.calls_poll(block);
+        (self.poll).choose(context.format().polled * usize::from(calls_poll));
     }
 
     pub fn echo(&self, context: &Context, block: &Block, oldest_ask: [u8; 3]) -> Echo {
         let has_room = (context.timetable).has_room(block.nth, self.reservations.given());
-        self.reservations.echo(oldest_ask, has_room)
+        Echo {
+            polled: self.poll.chosen().to_vec(),
+            ..self.reservations.echo(oldest_ask, has_room)
+        }
     }
 
     pub fn note_echoed(&mut self) {

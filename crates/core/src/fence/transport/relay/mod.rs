@@ -30,6 +30,7 @@ mod context;
 mod gathering;
 mod hearsay;
 mod naming;
+mod poll;
 mod reservation_table;
 mod roll;
 mod route;
@@ -57,7 +58,7 @@ use crate::basics::Fixed;
 use crate::fence::access::{Act, CellDraws, RelayScheduler};
 use crate::fence::frames::{self, Ask, Holdings, Incoming, Outgoing, Sign, VOTER_ENTRY};
 use crate::fence::timetable::Stage::*;
-use crate::fence::timetable::{Binding, Block, Layout, Timetable};
+use crate::fence::timetable::{self, Binding, Block, Layout, Timetable};
 use crate::fence::{Index, LinkEstimates, Step};
 use crate::wire::bits::Malformed;
 use crate::{Discard, Place, Received, Run};
@@ -178,6 +179,11 @@ impl Relay {
         self.context.carryover = carryover;
         self.last_list = carryover.last_list.filter(|_| carryover.has_past);
         self
+    }
+
+    /// Begins the window with the rovers that its cell has had in the `run`.
+    pub(super) fn go_on_from(&mut self, run: &Relay) {
+        self.cell.go_on_from(&run.cell);
     }
 
     /// A station that was paused may skip any blocks, but goes back to none.
@@ -509,6 +515,10 @@ impl Relay {
                 Cell::hear_call_requests(context, station?, frame.parse()?, &mut self.scheduler)
             }
             Acknowledgements => self.scheduler.hear_acknowledgement(offset, station?),
+            Contest if context.timetable.contest(block) == Some(timetable::Contest::Knocks) => {
+                rover?;
+                self.cell.hear_knock(sign);
+            }
             Contest => {
                 let (rover, entry): (_, frames::Entry) = (rover?, frame.parse()?);
                 (self.gathering).add_entry(rover, &entry.row, entry.is_holder, entry.ask);

@@ -38,6 +38,21 @@ impl ReservationTable {
         self.admitted.len().min(self.reservations)
     }
 
+    /// All that it has admitted, the earliest first.
+    pub fn rovers(&self) -> impl Iterator<Item = Sign> {
+        self.admitted.iter().map(|it| it.sign)
+    }
+
+    /// Admits a rover that has been told so before.
+    pub fn expect(&mut self, sign: Sign) {
+        self.admitted.push(Admitted {
+            sign,
+            urgency: 0,
+            announces: false,
+            echoes: 1,
+        });
+    }
+
     pub fn hear(&mut self, sign: Sign, urgency: u8, announces: bool) {
         match self.admitted.iter_mut().find(|it| it.sign == sign) {
             Some(known) => known.echoes = 0,
@@ -69,6 +84,7 @@ impl ReservationTable {
             oldest_ask,
             has_room,
             granted: self.granted.clone(),
+            polled: Vec::new(),
             admitted: self.due().into_iter().map(admission).collect(),
         }
     }
