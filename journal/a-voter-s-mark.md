@@ -25,7 +25,8 @@ A mark is replaced, and not raised. Every proposal has every earlier commit, and
 ## The sync
 
 A save has time for two syncs, and the mark would have been a third. So the vote now follows the store and the mark, and the log's second copy comes after it. A relay that cannot write that copy votes, which it did not before: the mark shows what a lost store held.
-The file is two pages, written in place by turns, so a power cut that tears one on every relay at once leaves the other. A torn page could also be a later mark that has rotted. So the station then takes the store's own copy if that is later than the whole page, and otherwise has none.
+The file is two slots, written in place by turns, so a power cut that tears one on every relay at once leaves the other. A torn slot could also be a later mark that has rotted. So the station then takes the store's own copy if that is later than the whole slot, and otherwise has none.
+That made [one bad byte](bugs/one-bad-byte-cost-a-mark.md) cost the mark, so each slot now has two copies.
 
 With no fence a rover's vote now waits for the mark in place of the second copy. Rovers on a fence, and so the firmware, write none.
 
@@ -42,6 +43,9 @@ A folder that was moved and one from a backup have the same bytes, and the fleet
 
 At first `bind` asked nothing if neither the folder nor the machine had changed. An independent test then unpacked backups in place, and undid a run. So it always asks.
 
+A later test noted that a bare `bind` in a script exits 0 and costs the vote until the next commit. We kept that. A failing exit would stop the scripts that bind after a restore, for which no vote is the right answer, and the command says what it has done and how to mend it.
+We also weighed noting the mark's change time at each clean stop, so that a `bind` of an untouched folder on its own machine would keep the vote. No real move is of that kind, and a snapshot of the file system that is rolled back looks the same.
+
 ## Forcing
 
 An era gives up earlier votes. Release 0.15.0 read that from "the snapshot is older than the floor", but ordinary changes raise the floor too. Now a true mark from before the floor is void, which is safe under any floor, since the floor's own commit has marked a quorum.
@@ -57,10 +61,10 @@ A voter with no mark is let off only in the very epoch that was forced, and only
 
 ## What it costs
 
-- One more sync of 4 kB for each vote, after which the second copy is off the vote's path.
+- One more sync of 8 kB for each vote, after which the second copy is off the vote's path.
 - If a voter has marked a proposal that only it had saved, and then loses its store, it waits for a later one. With three voters, who are all needed, that takes the whole roster. With 13 it takes six such voters.
 - If a quorum has lost its marks, the whole roster is needed, though a relay with the last commit is there. No rule can do better, and `fleet force` ends it.
-- A mark whose older page has rotted is as good as none, since nothing shows that the page was the older. A store that agrees with the other page could be a backup.
+- A mark is as good as none if both copies of its older slot have rotted, since nothing shows that the slot was the older. A store that agrees with the other could be a backup.
 - A fleet that is upgraded in the middle of a recovery has no marks for the relays that are behind.
 
 ## The checks
@@ -79,7 +83,7 @@ The older search allowed many wipes only with no image and no loss at a rover, a
 The new seeds run from 7,000,000. We had planned 20,000, and had time for these. The four failures:
 
 - **Seed 7005403** (`--epochs --own-entries`) undid a run. A rover was wiped and started, and then got a backup of its store, which had the only copy of the last commit. It ignored that snapshot, since its new log knew of none. It now loads any snapshot that its store has, and the seed passes. Test: `a_backup_that_is_put_back_beside_a_new_log_hands_in_its_run`.
-- **Seed 7002653** is the search's fault. It wiped every holder of a run that had been saved and not yet told, which the promises do not allow for. A backup told of that run later. The search should ask the disks for the last commit, and does not yet.
+- **Seed 7002653** is the search's fault. It wiped every holder of a run that had been saved and not yet told, which the promises do not allow for. A backup told of that run later. The search now reads the marks, and keeps a holder of any run that a quorum has marked.
 - **Seed 7003097** (`--epochs --own-entries`), and one more of its 500, left a delivery's fate `unknown`. The first one's rover had lost its store six times. They have not been traced.
 
 The judge of progress now excuses one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. Release 0.15.0 owed that run, so this is a known issue: `known_issue_a_fence_that_has_lost_every_store_…`.

@@ -43,3 +43,10 @@ It first did nothing where the machine looked the same. That test ran it in a sh
 
 In one history a folder's first start is on machine A. In another, an image from before that start has its first start on A, and its original has had one on B, beyond a cut. A holds the same bytes, has the same serials and hears the same frames, and in the first it is owed its vote.
 The same holds for an image from before the upgrade, for a `bind` whose old machine runs on, and for two machines with no serial that have both caught up. Only serials in the roster would close the first two.
+
+Two ways to let the fleet notice such an image were weighed later, and neither was built.
+
+| Option | Why not |
+|---|---|
+| The snapshot lists the voters that have ever saved, and a blank mark under such an id counts for nothing | It needs a snapshot from after the original's first vote on the image's side of the cut. An image that starts before that, or catches up while its original is off, still votes. Each header would grow by a bit for each voter |
+| A quorum of blank marks counts for nothing once any entrant shows a commit | It needs no format, but holds only while that entrant is on. Rovers that have committed already stop such a quorum from starting anew |

@@ -9,7 +9,7 @@ use quiet_mesh_core::layout::Lineage;
 use quiet_mesh_core::{Catalog, Record, Run, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::epochs;
+use crate::fleet::{Identity, epochs};
 use crate::folder::{Folder, ROSTER_FILE, replace_file};
 use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
 use crate::mark::MarkFile;
@@ -133,9 +133,8 @@ fn file(folder: &Folder) -> PathBuf {
 }
 
 /// The home that the log in `folder` names, if that can be read.
-fn logged_home(folder: &Folder, catalog: &Catalog) -> Option<u64> {
-    let identity = epochs::current(folder, catalog).ok()?;
-    let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity).ok()?;
+fn logged_home(folder: &Folder, identity: &Identity) -> Option<u64> {
+    let store = DiskStore::open_in(FileVolume(folder.store()), folder, identity).ok()?;
     let lineage: Lineage = Record::Log.decode(&store.get(Record::Log).ok()??).ok()?;
     lineage.home
 }
@@ -161,7 +160,9 @@ pub fn bind_to_this_machine(
 ) -> Result<bool> {
     folder.check()?;
     let _lock = folder.lock()?;
-    let (machine, birth, mark) = (Machine::this()?, folder.birth()?, MarkFile::open(folder));
+    let (machine, birth) = (Machine::this()?, folder.birth()?);
+    let identity = epochs::current(folder, catalog)?;
+    let mark = MarkFile::open(folder, &identity);
     let last = Binding::load(folder).ok().flatten().unwrap_or_default();
     let last_home = last.last_place.as_ref().map(|it| it.1 ^ last.move_id);
     let marked_home = mark
@@ -173,7 +174,7 @@ pub fn bind_to_this_machine(
         given => given,
     };
     // A folder that has had neither a mark nor a binding is to get its first mark for this home.
-    let first_home = || logged_home(folder, catalog).unwrap_or(birth);
+    let first_home = || logged_home(folder, &identity).unwrap_or(birth);
     let marked_home = marked_home.or_else(|| (!mark.is_lost()).then(first_home));
     let kept_home = marked_home.filter(|_| arrival == Some(Arrival::Moved));
     let binding = Binding {

@@ -2,6 +2,9 @@
 //!
 //! It is written in place, which a full disk allows and takes one sync. It has two slots, and a write goes to the
 //! older. So one that a power cut tears leaves the mark before it, which shows that the store has the later one.
+//!
+//! Each slot has two copies, and a vote follows the sync of both. So any whole copy shows what its slot has been
+//! voted on, and no one page that goes bad costs the mark.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,13 +14,16 @@ use std::path::PathBuf;
 use quiet_mesh_core::layout::MarkRecord;
 use quiet_mesh_core::{Boot, Record, Store};
 use quiet_mesh_upgrade::{Traces, first_mark};
+use serde::{Deserialize, Serialize};
 
 use crate::DiskStore;
 use crate::fleet::Identity;
 use crate::folder::{Folder, remove_if_present, replace_file};
 
-/// No page of the disk has parts of both slots.
-const SLOT_LEN: usize = 4096;
+/// Each copy of a slot has a page of the disk to itself. The slots take the pages in turn.
+const PAGE_LEN: usize = 4096;
+const SLOTS: usize = 2;
+const PAGES: usize = 2 * SLOTS;
 
 /// In `identity/may-have-voted`, once the station has had its first mark. Release 0.15.0 left that file empty.
 const HAS_HAD_MARK: &[u8] = b"marked\n";
@@ -25,11 +31,21 @@ const HAS_HAD_MARK: &[u8] = b"marked\n";
 /// A station's hold on the file.
 pub(crate) struct MarkFile {
     folder: Folder,
+    owner: String,
     /// The count of writes up to the latest slot. None if the file must be made anew.
     writes: Option<u64>,
     latest: Option<MarkRecord>,
+    /// Whether a slot has no whole copy.
     is_damaged: bool,
     is_first_noted: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    record: MarkRecord,
+    writes: u64,
+    /// The station and its fleet. Another's mark says nothing of this one's votes.
+    owner: String,
 }
 
 /// What `identity/may-have-voted` says. It can be lost, so its absence proves nothing.
@@ -41,17 +57,21 @@ enum Note {
 }
 
 impl MarkFile {
-    /// Reads that of `folder`. One that cannot be read has no mark.
-    pub fn open(folder: &Folder) -> Self {
-        let bytes = fs::read(path(folder)).unwrap_or_default();
-        let slots = Vec::from_iter(bytes.chunks(SLOT_LEN).map(read_slot));
-        let latest = slots.iter().flatten().max_by_key(|it| it.1).copied();
-        let is_damaged = slots.iter().flatten().count() < 2;
+    /// Reads that of `folder`. One that cannot be read, or is not that of this `identity`, has no mark.
+    pub fn open(folder: &Folder, identity: &Identity) -> Self {
+        let (bytes, owner) = (fs::read(path(folder)), identity.card.owner());
+        let bytes = bytes.unwrap_or_default();
+        let own = |page| Slot::read(page).filter(|it| it.owner == owner);
+        let pages = Vec::from_iter(bytes.chunks(PAGE_LEN).map(own));
+        let latest = pages.iter().flatten().max_by_key(|it| it.writes);
+        let is_damaged =
+            (0..SLOTS).any(|slot| pages.iter().skip(slot).step_by(SLOTS).all(Option::is_none));
         MarkFile {
             folder: folder.clone(),
-            writes: latest.map(|it| it.1).filter(|_| !is_damaged),
+            owner,
+            writes: latest.map(|it| it.writes).filter(|_| !is_damaged),
             is_damaged,
-            latest: latest.map(|it| it.0),
+            latest: latest.map(|it| it.record),
             is_first_noted: matches!(note(folder), Note::Marked),
         }
     }
@@ -126,12 +146,23 @@ impl MarkFile {
 
     /// Syncs a new mark. After an error the file has this one or the last.
     pub fn save(&mut self, record: MarkRecord) -> io::Result<()> {
+        let page = |writes| {
+            let owner = self.owner.clone();
+            Slot {
+                record,
+                writes,
+                owner,
+            }
+            .page()
+        };
         let in_place = |writes: u64| {
             let file = File::options().write(true).open(path(&self.folder))?;
-            file.write_all_at(&slot(record, writes), writes % 2 * SLOT_LEN as u64)?;
+            for place in (writes % SLOTS as u64..PAGES as u64).step_by(SLOTS) {
+                file.write_all_at(&page(writes), place * PAGE_LEN as u64)?;
+            }
             file.sync_data().map(|()| writes)
         };
-        let anew = || replace_file(&path(&self.folder), &slot(record, 0).repeat(2)).map(|()| 0);
+        let anew = || replace_file(&path(&self.folder), &page(0).repeat(PAGES)).map(|()| 0);
         let writes = match self.writes.map(|it| in_place(it + 1)) {
             Some(Err(error)) if error.kind() == ErrorKind::NotFound => anew(),
             written => written.unwrap_or_else(anew),
@@ -177,15 +208,18 @@ fn note(folder: &Folder) -> Note {
     }
 }
 
-/// The length of the checksummed record, that record, and zeros.
-fn slot(record: MarkRecord, writes: u64) -> Vec<u8> {
-    let bytes = Record::Mark.encode(&(record, writes));
-    let mut slot = [&[bytes.len() as u8], &bytes[..]].concat();
-    slot.resize(SLOT_LEN, 0);
-    slot
-}
+impl Slot {
+    /// The length of its checksummed bytes, those bytes, and zeros.
+    fn page(&self) -> Vec<u8> {
+        let bytes = Record::Mark.encode(self);
+        let mut page = [&(bytes.len() as u16).to_le_bytes(), &bytes[..]].concat();
+        page.resize(PAGE_LEN, 0);
+        page
+    }
 
-fn read_slot(slot: &[u8]) -> Option<(MarkRecord, u64)> {
-    let (&len, rest) = slot.split_first()?;
-    Record::Mark.decode(rest.get(..len.into())?).ok()
+    fn read(page: &[u8]) -> Option<Slot> {
+        let (len, rest) = page.split_first_chunk()?;
+        let bytes = rest.get(..u16::from_le_bytes(*len).into())?;
+        Record::Mark.decode(bytes).ok()
+    }
 }

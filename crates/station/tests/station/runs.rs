@@ -2,7 +2,7 @@ use std::collections::HashSet;
 
 use quiet_mesh_client::{Fate, RadioState, RunStatus, Submission};
 use quiet_mesh_core::Role;
-use quiet_mesh_station::Folder;
+use quiet_mesh_station::{Arrival, Folder, bind_to_this_machine};
 
 use crate::fixture::*;
 
@@ -188,7 +188,7 @@ fn no_frame_repeats_after_a_whole_folder_is_put_back_mid_run() {
 
 /// Rovers 0 to 2 are a quorum of four. They are started again once `harm` has been done to rover 0
 /// and `idle_runs` have passed. Returns whether they commit without the fourth.
-fn three_commit_after(idle_runs: u64, harm: fn(&Site)) -> bool {
+fn three_commit_after(idle_runs: u64, harm: impl FnOnce(&Site)) -> bool {
     let mut site = Site::after_run_0(&rovers(4));
     site.back_up();
     site.add(0, 5, "a");
@@ -222,20 +222,43 @@ fn a_store_that_was_put_back_counts_by_its_mark_and_not_without() {
     }));
 }
 
-#[test]
-fn a_damaged_mark_counts_only_where_the_store_has_a_later_one() {
-    fn damage(site: &Site, slot: u64) {
-        let path = site.folder(0).path().join("identity/mark");
-        let file = std::fs::File::options().write(true).open(path).unwrap();
-        std::os::unix::fs::FileExt::write_all_at(&file, b"torn", 4096 * slot + 2).unwrap();
+/// Three votes have left the latest mark in the odd pages.
+fn damage_mark(site: &Site, pages: &[u64]) {
+    let path = site.folder(0).path().join("identity/mark");
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    for page in pages {
+        std::os::unix::fs::FileExt::write_all_at(&file, b"torn", 4096 * page + 2).unwrap();
     }
-    // Its three votes have left the latest in the second slot.
-    assert!(three_commit_after(0, |site| damage(site, 1)));
-    assert!(!three_commit_after(0, |site| damage(site, 0)));
+}
+
+#[test]
+fn no_bad_page_costs_a_mark() {
+    for page in 0..4 {
+        assert!(three_commit_after(0, |site| damage_mark(site, &[page])));
+    }
+}
+
+#[test]
+fn a_mark_that_lacks_a_slot_counts_only_where_the_store_has_a_later_one() {
+    assert!(three_commit_after(0, |site| damage_mark(site, &[1, 3])));
+    assert!(!three_commit_after(0, |site| damage_mark(site, &[0, 2])));
     assert!(!three_commit_after(0, |site| {
-        damage(site, 1);
+        damage_mark(site, &[1, 3]);
         std::fs::copy(site.path("backup"), site.folder(0).store()).unwrap();
     }));
+}
+
+#[test]
+fn another_station_s_mark_does_not_count_though_the_folder_is_said_to_be_moved() {
+    for (from, counts) in [(0, true), (3, false)] {
+        let commits = three_commit_after(0, |site| {
+            let [from, to] = [from, 0].map(|id| site.folder(id).path().join("identity/mark"));
+            std::fs::write(to, std::fs::read(from).unwrap()).unwrap();
+            let (catalog, moved) = (Default::default(), Some(Arrival::Moved));
+            bind_to_this_machine(&site.folder(0), &catalog, moved, || Ok(None)).unwrap();
+        });
+        assert_eq!(commits, counts, "the mark of station {from}");
+    }
 }
 
 #[test]
