@@ -180,7 +180,7 @@ impl Node {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
         if let Some(proposal) = Unproven::interrupted(&node.fleet, store)? {
-            let it = proposal.settlement(&node.fleet);
+            let it = proposal.settlement(&node.fleet, None);
             node.hold_unproven(&proposal, it.decision.as_ref(), &it.earlier);
         }
         let mut recent = node.recent();

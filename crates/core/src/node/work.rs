@@ -43,7 +43,7 @@ impl Work {
     /// Runs the algorithm.
     pub fn run(self) -> Worked {
         let settled = self.proposal.as_ref().map(|proposal| {
-            let settlement = proposal.settlement(&self.fleet);
+            let settlement = proposal.settlement(&self.fleet, Some(&self.snapshot));
             let own = settlement
                 .decision
                 .as_ref()

@@ -248,7 +248,9 @@ impl Replica {
             leaving.extend(aliases().filter(|&it| unread.contains(&base.rows.run(it))));
             if leaving.is_empty() || unread.len() > MOST_UNREAD || cut.entries.len() == 1 {
                 leaving.clear();
-                cut.enclosures.note_read(run);
+                if unread.len() > MOST_UNREAD || !cut.enclosures.keep_only_names() {
+                    cut.enclosures.note_read(run);
+                }
                 cut.entries.append(&mut cut.put_off);
                 cut.entries.sort_unstable_by_key(|it| it.0);
             }

@@ -14,9 +14,10 @@ use super::orders::{self, Brought, Note};
 use super::rows::{Rows, makeup_at, makeup_of, rovers};
 use super::sealed::{Enclosures, SealedEntry, SealedProposal, Step, words};
 use super::settle::{Arrears, Owed, Receipts};
-use super::unread::Absences;
+use super::unread::{Absences, Covering, Uncovered, tally_of};
 use super::{Batch, Bundle, Entry, Page, Proposal, Snapshot, count, len_of};
-use crate::algorithms::{TALLY_FIELD, Values, term_field};
+use crate::algorithms::{Values, term_field};
+use crate::basics::IS_SMALL;
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::room::{MAKEUP_BITS, tallies};
 use crate::fleet::lengths::rows::{BITS_A_MAKEUP, CHECK_LEN};
@@ -405,26 +406,36 @@ impl RowCipher {
         let setting = step.setting.as_ref()?;
         let rows = snapshot.ids().map(|id| snapshot.row(id));
         let absent = rows.filter(|it| setting.has_absent(step.page.run, it));
-        let covered = setting.covered.iter().map(|it| {
+        let mut members = owed.members.clone();
+        members.sort_unstable();
+        let (covered, uncovered) = match &setting.covering {
+            Covering::Rows(rows) => (&rows[..], None),
+            // It leaves that to the other rovers.
+            Covering::Names(_) if IS_SMALL => return None,
+            &Covering::Names(names) => {
+                let is_later = |id: &StationId| snapshot.rows.run(*id) > Some(step.page.run);
+                let was_absent = |id: &StationId| members.binary_search(id).is_err();
+                let uncovered = Uncovered {
+                    names,
+                    ids: snapshot.ids().filter(is_later).filter(was_absent).collect(),
+                    season_from: setting.season_from,
+                };
+                (&[][..], Some(uncovered))
+            }
+        };
+        let covered = covered.iter().map(|it| {
             let handed = enclosed.handed.filter(|handed| it.page.run <= handed.run);
             let Page { epoch, run } = handed.unwrap_or(it.page);
             let tweak = tweak(it.alias, Some(run), handed.is_some());
             Some(self.sealing(epoch).open_values(tweak, words(&it.block))?.0)
         });
-        let tally = self
-            .fleet
-            .fields()
-            .iter()
-            .position(|it| it.name == TALLY_FIELD);
         let tallies = (absent.map(|it| Some(it.values)).chain(covered))
-            .map(|it| it.map(|values| tally.map_or(0, |at| u64::from(values[at]))));
-        let mut members = owed.members.clone();
-        members.sort_unstable();
+            .map(|it| it.map(|values| tally_of(&self.fleet, values)));
         setting.opened(
             &self.fleet,
             step.page,
             &members,
-            tallies.sum::<Option<_>>()?,
+            (tallies.sum::<Option<_>>()?, uncovered),
         )
     }
 

@@ -15,7 +15,7 @@ use super::enclosed::{Enclosed, Role};
 use super::entry::{Standing, has_values};
 use super::grid::Grid;
 use super::rows::{RUN_COLUMNS, Row, Rows, rovers};
-use super::unread::Setting;
+use super::unread::{Covering, Setting};
 use super::{Caveat, Entry, Page, Proposal, Snapshot};
 use crate::algorithms::{BID_BITS, Values};
 use crate::fleet::table_history::ranges;
@@ -83,7 +83,9 @@ pub(super) struct Step {
 impl Step {
     /// Whether it would have to [keep](Self::keep) a copy of this `row`.
     pub fn needs(&self, row: &Row) -> bool {
-        let is_absent = |it: &Setting| it.has_absent(self.page.run, row);
+        let is_absent = |it: &Setting| {
+            matches!(it.covering, Covering::Rows(_)) && it.has_absent(self.page.run, row)
+        };
         row.name.run == Some(self.page.run) || self.setting.as_ref().is_some_and(is_absent)
     }
 
@@ -131,6 +133,12 @@ impl Enclosures {
     pub fn note_read(&mut self, run: Option<Run>) {
         let read = self.steps.iter_mut().filter(|it| Some(it.page.run) <= run);
         read.for_each(|it| it.setting = None);
+    }
+
+    /// See [`Setting::keep_only_names`].
+    pub fn keep_only_names(&mut self) -> bool {
+        let settings = self.steps.iter_mut().filter_map(|it| it.setting.as_mut());
+        settings.fold(false, |has_kept, it| it.keep_only_names() | has_kept)
     }
 
     pub fn forget_steps(&mut self) {

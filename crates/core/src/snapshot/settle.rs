@@ -14,6 +14,7 @@ use super::{Page, Proposal, Snapshot};
 use crate::algorithms::{
     CENSUS, RELAYS_DOWN, RunContext, TALLY_FIELD, contain, places, rearranged, shown,
 };
+use crate::basics::IS_SMALL;
 use crate::{Decision, Field, Fleet, Member, Run, ScheduleKind, StationId};
 
 /// Names a proposal's [`Arrears`]. They lie among its states, so they are saved with them.
@@ -95,11 +96,12 @@ impl Proposal {
 
     /// Two parts of its [`Settlement`].
     pub fn settle(&self, fleet: &Fleet) -> (Snapshot, Option<Decision>) {
-        let it = self.settlement(fleet);
+        let it = self.settlement(fleet, None);
         (it.snapshot, it.decision)
     }
 
-    pub fn settlement(&self, fleet: &Fleet) -> Settlement {
+    /// The snapshot that a rover has `held` may let it tell more of the earlier runs. It bears on nothing else.
+    pub fn settlement(&self, fleet: &Fleet, held: Option<&Snapshot>) -> Settlement {
         let (mut snapshot, mut earlier) = (self.snapshot.clone(), Vec::new());
         let unread = snapshot.states.remove(UNREAD).unwrap_or_default();
         let unread: Vec<Absences> = postcard::from_bytes(&unread).unwrap_or_default();
@@ -111,7 +113,7 @@ impl Proposal {
         if let Some((fields, arrears)) =
             arrears.and_then(|it| postcard::from_bytes::<(Vec<_>, _)>(&it).ok())
         {
-            earlier = snapshot.catch_up(fleet, &fields, arrears, &unread);
+            earlier = snapshot.catch_up(fleet, &fields, arrears, (&unread, held));
         }
         let mut decision = snapshot.step(
             fleet,
@@ -145,7 +147,7 @@ impl Snapshot {
         fleet: &Fleet,
         fields: &[Field],
         arrears: Arrears,
-        unread: &[Absences],
+        (unread, held): (&[Absences], Option<&Snapshot>),
     ) -> Vec<(Page, Decision)> {
         let (mut decisions, mut dispatched) = (Vec::new(), Vec::new());
         let has_only_census = fleet.needs().states.iter().all(|it| it == CENSUS);
@@ -177,13 +179,22 @@ impl Snapshot {
             }
             // Its dispatches are replayed on later rows, so only a letter that has never had one is sure to fare alike.
             let is_new = |(from, it): &(_, Letter)| !dispatched.contains(&(*from, it.content()));
-            let absences = unread.iter().find(|it| it.page.run == owed.run);
+            let found = unread.iter().find(|it| it.page.run == owed.run);
+            let absences = found.filter(|it| it.uncovered.is_none());
             // An algorithm's own state may rest on orders or on absent rovers, and each later result on that state.
             let is_exact = are_states_exact && owed.letters.iter().all(is_new);
             are_states_exact = is_exact && absences.is_some() || has_only_census;
             let carried = (&owed.letters[..], &owed.notes[..]);
-            let decision = self.step(fleet, owed.run, receipts.follows, carried, absences);
-            if let Some((it, mut decision)) = absences.zip(decision).filter(|_| is_exact) {
+            let step = |on: &mut Snapshot, absences: Option<&Absences>| {
+                on.step(fleet, owed.run, receipts.follows, carried, absences)
+            };
+            // Only some rovers can complete it, and all must be left with the same states.
+            let completed = (found.zip(held).filter(|_| !IS_SMALL))
+                .and_then(|(it, held)| it.completed(fleet, held));
+            let recalled = completed.and_then(|it| step(&mut self.clone(), Some(&it)));
+            let decision = step(self, absences).filter(|_| absences.is_some());
+            if let Some((it, mut decision)) = found.zip(decision.or(recalled)).filter(|_| is_exact)
+            {
                 name_relays_down(fleet, &mut decision, &it.relays_down);
                 decisions.push((it.page, decision));
             }

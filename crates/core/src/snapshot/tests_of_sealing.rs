@@ -26,6 +26,8 @@ struct Table {
     rovers: Vec<(Option<Arc<Snapshot>>, u32)>,
     /// Whether no state reaches the replica.
     loses_states: bool,
+    /// Whether each rover sends one order to all again and again.
+    repeats_orders: bool,
     /// The length of a proposal.
     len: usize,
     /// Picks every value and order.
@@ -61,6 +63,7 @@ impl Table {
             len: usual_len(&fleet),
             rovers: vec![(None, 0); rovers],
             loses_states: false,
+            repeats_orders: false,
             seen: Vec::new(),
             fleet,
             secret,
@@ -107,11 +110,12 @@ impl Table {
         };
         let mut values = Values::default();
         (values.iter_mut().zip(self.fleet.fields())).for_each(|(it, of)| *it = value(&of.name));
+        let draw_of_order = Some(draw).filter(|_| !self.repeats_orders);
         let letter = Letter {
-            id: OrderId::of_key(&format!("{draw}")),
+            id: OrderId::of_key(&format!("{}", draw_of_order.unwrap_or(0))),
             given: Default::default(),
             terms: orders::Terms::Open,
-            to: Some((draw % self.rovers.len() as u64) as StationId),
+            to: draw_of_order.map(|it| (it % self.rovers.len() as u64) as StationId),
             text: "go".repeat(1 + self.secret as usize % 2),
         };
         let every = Run::max(20, self.rovers.len() as Run / 2);
@@ -938,12 +942,23 @@ impl Table {
         decision.unwrap()
     }
 
-    /// The decisions of earlier runs that the next proposal brings.
+    /// The decisions of earlier runs that the next proposal brings to any rover that is up.
     fn brought(&mut self, is_up: impl Fn(StationId) -> bool) -> Vec<(Run, Decision)> {
-        let bytes = self.draft(is_up).0;
+        let bytes = self.draft(&is_up).0;
         let proposal = self.row_cipher.open_proposal(&bytes).unwrap();
-        let earlier = proposal.settlement(&self.fleet).earlier.into_iter();
-        earlier.map(|(page, it)| (page.run, it)).collect()
+        let up = (0..).zip(&self.rovers).filter(|it| is_up(it.0));
+        let mut held = Vec::from_iter(up.map(|it| it.1.0.as_deref()));
+        held.sort_by_key(|it| it.map(Snapshot::run));
+        held.dedup_by_key(|it| it.map(Snapshot::run));
+        let (left, mut brought) = (proposal.settle(&self.fleet).0, BTreeMap::new());
+        for held in held {
+            let settlement = proposal.settlement(&self.fleet, held);
+            assert_eq!(settlement.snapshot.states, left.states);
+            for (page, it) in settlement.earlier {
+                assert_eq!(brought.entry(page.run).or_insert(it.clone()), &it);
+            }
+        }
+        brought.into_iter().collect()
     }
 }
 
@@ -1008,12 +1023,46 @@ fn the_whole_fleet_s_unread_result_goes_before_the_members_of_the_next_run() {
 }
 
 #[test]
-#[should_panic(expected = "it is given up")]
-fn known_issue_another_large_shift_gets_the_result_that_the_first_has_missed() {
+fn another_large_shift_gets_the_result_that_the_first_has_missed() {
+    for names in [&["census"][..], &["census", "orders"], &["census", "sites"]] {
+        for (first, is_new_season) in [(400, false), (400, true), (50, false)] {
+            let table = &mut Table::new(800, names, 0);
+            table.play(|_| true);
+            table.play(|id| id >= 600);
+            table.play(|id| id < first);
+            let decision = table.play_unread(|id| id < first);
+            if is_new_season {
+                table.change(vec![Role::Rover; 800], names, true);
+            }
+            let brought = table.brought(|id| id >= first);
+            assert_eq!(brought, [(3, decision)], "{names:?} after {first}");
+            let excluded = table.try_play(|id| id >= first).0.excluded;
+            assert_eq!(excluded, Vec::from_iter(0..first), "{names:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rover_whose_snapshot_lacks_a_row_of_that_shift_tells_no_result() {
     let table = &mut Table::new(800, &["census"], 0);
     table.play(|_| true);
+    let old = table.rovers[400].clone();
+    table.play(|id| id == 799);
     table.play_unread(|id| id < 400);
-    assert_eq!(table.brought(|id| id >= 400).len(), 1, "it is given up");
+    let is_told = |table: &mut Table| table.brought(|id| id >= 400).iter().any(|it| it.0 == 2);
+    assert!(is_told(table));
+    table.rovers[799] = old;
+    assert!(!is_told(table));
+}
+
+#[test]
+#[should_panic(expected = "it is given up")]
+fn known_issue_an_unread_run_that_repeated_an_order_has_a_result() {
+    let table = &mut Table::new(12, &["census", "orders"], 0);
+    table.repeats_orders = true;
+    (0..20).for_each(|_| _ = table.try_play(|id| id == 0));
+    table.play_unread(|id| id == 0);
+    assert_eq!(table.brought(|id| id == 0).len(), 1, "it is given up");
 }
 
 /// Each step waits for its rover's next turn, since only that can hand its state in.
