@@ -1,6 +1,9 @@
 //! Gives a roster its place in the chain of epochs: a number, a season, a period and its voters.
 
-use std::time::SystemTime;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Electorate, Header};
@@ -17,6 +20,8 @@ const LONGEST_REST: u64 = 32;
 
 /// Rivals share a name once in so many times. It is less than a change takes, so the clock catches up.
 const SPREAD_MS: u64 = 1 << 20;
+
+const TURN_AWAITED_MS: u32 = 2_000;
 
 /// A station that missed a change of the rest knows only that it began within these, so they are fewer.
 const RUNS_OF_GRACE_FOR_A_REST: Run = 8;
@@ -50,11 +55,7 @@ impl Roster {
     pub(super) fn take_number(&mut self, parent: &Roster, given: &Given) -> Result<()> {
         self.epoch = parent.epoch.max(given.epoch) + 1;
         ensure!(self.epoch <= MAX_EPOCH, "no epoch is left");
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let (now_ms, latest_ms) = (
-            now.as_millis() as u64,
-            parent.issued_ms.max(given.issued_ms),
-        );
+        let (now_ms, latest_ms) = (own_millisecond(), parent.issued_ms.max(given.issued_ms));
         // The time is all that tells two rivals of one number apart. If it is behind, chance must do that.
         self.issued_ms = match now_ms > latest_ms {
             true => now_ms,
@@ -118,6 +119,18 @@ impl Roster {
     }
 }
 
+/// The time, as no other command on this computer reads it. Commands that wait for one run all wake together.
+fn own_millisecond() -> u64 {
+    const MILLISECOND: Duration = Duration::from_millis(1);
+    // It serves as a lock that needs no file which all users share. One that is never let go must bar no theft.
+    let name = SocketAddr::from_abstract_name("quiet-mesh/millisecond").expect("it is short");
+    let bind = || (UnixDatagram::bind_addr(&name).inspect_err(|_| sleep(MILLISECOND))).ok();
+    let _turn = (0..TURN_AWAITED_MS).find_map(|_| bind());
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    sleep(MILLISECOND);
+    now.as_millis() as u64
+}
+
 /// Whether a run has been fitted to its period at no more cost than the `parent`'s was, in saves or in hiding.
 fn is_as_good(class: &Class, parent: &Class) -> bool {
     let grants_blobs = |it: &Class| {
@@ -128,4 +141,20 @@ fn is_as_good(class: &Class, parent: &Class) -> bool {
     let least_ms = was_cut_ms.map_or(u64::MAX, |it| it - it / 6);
     class.choices().save_ms >= least_ms.min(class.least_save_ms())
         && (grants_blobs(parent) || !grants_blobs(class))
+}
+
+#[test]
+fn rivals_that_are_made_at_once_have_different_names() {
+    let roles = [quiet_mesh_core::Role::Rover; 4];
+    let parent = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
+    let name = || {
+        let mut rival = parent.clone();
+        rival.take_number(&parent, &Given::default()).unwrap();
+        rival.serial()
+    };
+    let names = std::thread::scope(|scope| {
+        let commands = [(); 8].map(|()| scope.spawn(|| [(); 4].map(|()| name())));
+        commands.map(|it| it.join().unwrap()).concat()
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(names).len(), 32);
 }
