@@ -146,6 +146,8 @@ fn the_seeds_that_once_failed_pass() {
         ("", 1292),
         // A rover that is let back in stays away, so 11 of the other 20 are still a quorum.
         ("--cells --orders --epochs", 5_101_591),
+        // A quorum has saved a run that nobody has been told of, so one of them must keep it.
+        ("--disks", 7_002_653),
     ] {
         passes(options, seed..seed + 1, &[]);
     }

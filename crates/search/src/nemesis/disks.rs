@@ -97,6 +97,7 @@ impl<D: Drive> Nemesis<'_, D> {
 
     /// Strikes the voters that were on, or any, and some other rovers.
     fn calamity(&mut self) {
+        self.world.note_marks();
         let off = self.disks.as_ref().map_or(Vec::new(), |it| it.off.clone());
         let mut victims = self.world.voters().to_vec();
         victims.shuffle(&mut self.rng);

@@ -220,9 +220,10 @@ impl<'a, D: Drive> Nemesis<'a, D> {
         }
     }
 
-    fn may_lose_disk(&self, station: StationId, is_wipe: bool) -> bool {
+    fn may_lose_disk(&mut self, station: StationId, is_wipe: bool) -> bool {
         match self.disks {
             Some(_) => {
+                self.world.note_marks();
                 self.world.has_another_holder(station)
                     && (is_wipe || self.world.can_spare_an_image(station))
             }

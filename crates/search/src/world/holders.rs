@@ -1,7 +1,7 @@
 //! The promises' assumption on disks, in its own words, and what they owe while it holds. It reads the disks themselves.
 
 use quiet_mesh_check::{disks_tolerated, quorum_of};
-use quiet_mesh_core::chain::Header;
+use quiet_mesh_core::chain::{Header, Mark};
 use quiet_mesh_core::layout::MarkRecord;
 use quiet_mesh_core::{Field, Record, Run, StationId};
 
@@ -14,9 +14,20 @@ impl<D: Drive> World<D> {
         self.keeps_every_commit = true;
     }
 
+    /// Reads what the voters have marked. Call it before any disk is lost.
+    pub fn note_marks(&mut self) {
+        let marks = self.voters().iter().filter_map(|&id| self.mark_of(id));
+        let mut runs = Vec::from_iter(marks.filter_map(|it| it.idle_from.checked_sub(1)));
+        runs.sort_unstable();
+        let marked = runs
+            .into_iter()
+            .nth_back(quorum_of(self.voters().len()) - 1);
+        self.last_marked = self.last_marked.max(marked);
+    }
+
     /// Whether some station but this one holds the last committed run, and is not retired.
     pub fn has_another_holder(&self, station: StationId) -> bool {
-        let last = self.decisions.keys().last().copied();
+        let last = self.decisions.keys().last().copied().max(self.last_marked);
         last.is_none() || self.newest_held_without(station) >= last
     }
 
@@ -42,11 +53,7 @@ impl<D: Drive> World<D> {
             self.does_fence_vote() || self.changes(|it| it.roles().to_vec()).is_empty();
         let held = self.newest_held_without(absentee).map_or(0, |it| it + 1);
         let counts = |&&id: &&StationId| {
-            let mark = self.sim[id]
-                .mark
-                .as_ref()
-                .and_then(|it| Record::Mark.decode::<MarkRecord>(it).ok());
-            id != absentee && mark.is_some_and(|it| it.mark.idle_from <= held)
+            id != absentee && self.mark_of(id).is_some_and(|it| it.idle_from <= held)
         };
         let is_owed = self.voters().iter().filter(counts).count() >= quorum_of(self.voters().len());
         if !(is_owed && has_one_roster && self.can_do_without(&[absentee])) {
@@ -82,6 +89,11 @@ impl<D: Drive> World<D> {
             pairs.find(|(last, (_, it))| it.result["follows"].as_u64() < Some(**last))?;
         self.keeps_every_commit
             .then(|| format!("run {run} undoes run {last}"))
+    }
+
+    fn mark_of(&self, station: StationId) -> Option<Mark> {
+        let bytes = self.sim[station].mark.as_ref()?;
+        Some(Record::Mark.decode::<MarkRecord>(bytes).ok()?.mark)
     }
 
     fn newest_held_without(&self, station: StationId) -> Option<Run> {

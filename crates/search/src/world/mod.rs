@@ -85,6 +85,8 @@ pub struct World<D: Drive = MemoryStore> {
     aborted: BTreeSet<Run>,
     /// Each run's decision, as it was first told.
     decisions: BTreeMap<Run, Decision>,
+    /// The last run that a quorum was seen to have marked. It may have committed, and be told only later.
+    last_marked: Option<Run>,
     /// Every epoch that was made, though only a spare be given it.
     chain: Vec<Arc<Fleet>>,
     /// The id that gets marks and no other inputs, and the machines out of reach that have it.
@@ -129,6 +131,7 @@ impl<D: Drive> World<D> {
             committed: BTreeSet::new(),
             aborted: BTreeSet::new(),
             decisions: BTreeMap::new(),
+            last_marked: None,
             chain: vec![fleet.clone()],
             marked: None,
             away: Vec::new(),

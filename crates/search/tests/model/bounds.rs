@@ -8,12 +8,14 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::air::{Air, Group};
 use crate::fleet::{Move, State};
 use crate::history::{Sight, X};
-use crate::host::Hosts;
+use crate::host::{Extent, Hosts};
 
 pub const UNLIMITED: u8 = u8::MAX;
 
 /// The relays fare alike in so many parties, which take turns from the centre outward. So each has acceptors.
 const PARTIES: usize = 3;
+
+const EXTENTS: [Extent; 2] = [Extent::Store, Extent::Image];
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Talks {
@@ -40,10 +42,10 @@ pub struct Bounds {
     pub talks: u8,
     pub adds: u8,
     pub restarts: u8,
-    /// Wipes and rollbacks. All are of one disk, since these fleets have one to spare.
+    /// Wipes and rollbacks, of a store or of its mark too. All are of one disk, since these fleets have one to spare.
     pub disk_losses: u8,
     pub stalls: u8,
-    /// Any parties of the relays lose both their files, or their disks stall for good.
+    /// Any parties of the relays lose their stores, with or without their marks, or their disks stall for good.
     pub relay_losses: u8,
     pub relay_stalls: u8,
     /// The blocks of a gather that some relays sleep through.
@@ -178,7 +180,7 @@ impl Model for Search {
             use PhaseKind::*;
             let is_key = matches!(
                 it,
-                Verdicts | VoterEntries | Offers | Locks | Spread | Count | Decision
+                Verdicts | VoterEntries | Gather | Offers | Locks | Spread | Count | Decision
             );
             it == Silence || bounds.is_coarse && !is_key
         });
@@ -205,10 +207,12 @@ impl Model for Search {
                 .skip(1)
             {
                 allow(Move::Lapse(relays), may_lapse);
-                allow(
-                    Move::WipeRelays(relays),
-                    left.relay_losses > 0 && (is_due || state.is_at_deadline()),
-                );
+                for extent in EXTENTS {
+                    allow(
+                        Move::WipeRelays(relays, extent),
+                        left.relay_losses > 0 && (is_due || state.is_at_deadline()),
+                    );
+                }
                 allow(Move::StallRelays(relays), left.relay_stalls > 0 && is_due);
             }
         }
@@ -217,10 +221,12 @@ impl Model for Search {
             Move::Backup,
             may_lose(X) && bounds.runs > 1 && state.is_at_deadline(),
         );
-        allow(Move::Rollback, may_lose(X) && state.has_backup());
+        for extent in EXTENTS {
+            allow(Move::Rollback(extent), may_lose(X) && state.has_backup());
+            (0..bounds.frail).for_each(|id| allow(Move::Wipe(id, extent), may_lose(id)));
+        }
         for id in 0..bounds.frail {
             allow(Move::Restart(id), may_restart);
-            allow(Move::Wipe(id), may_lose(id));
             allow(Move::Stall(id), left.stalls > 0 && !state.is_stalled(id));
             for fault in [None, Some(WriteFault::Landed), Some(WriteFault::Lost)] {
                 allow(Move::Unstall(id, fault), state.is_stalled(id));
@@ -245,12 +251,12 @@ impl Model for Search {
             Move::Add => left.adds -= 1,
             Move::Restart(_) => left.restarts -= 1,
             Move::Stall(_) => left.stalls -= 1,
-            Move::WipeRelays(_) => left.relay_losses -= 1,
+            Move::WipeRelays(..) => left.relay_losses -= 1,
             Move::StallRelays(_) => left.relay_stalls -= 1,
             Move::Lapse(_) => left.lapses -= 1,
-            Move::Wipe(_) | Move::Rollback => {
+            Move::Wipe(..) | Move::Rollback(_) => {
                 left.disk_losses -= 1;
-                point.lost_disk = Some(if let Move::Wipe(id) = step { id } else { X });
+                point.lost_disk = Some(if let Move::Wipe(id, _) = step { id } else { X });
             }
             _ => {}
         }

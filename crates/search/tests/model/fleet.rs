@@ -10,7 +10,7 @@ use quiet_mesh_sim::WriteFault;
 
 use crate::air::{Air, Group};
 use crate::history::{ADDRESSEE, History, Sight, X};
-use crate::host::{After, Backup, Befall, Host, Hosts, hash_of};
+use crate::host::{After, Backup, Befall, Extent, Host, Hosts, hash_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
@@ -28,11 +28,11 @@ pub enum Move {
     /// A new epoch retires station 1, and brings in the last.
     Swap,
     Restart(StationId),
-    Wipe(StationId),
-    WipeRelays(Group),
+    Wipe(StationId, Extent),
+    WipeRelays(Group, Extent),
     StallRelays(Group),
     Backup,
-    Rollback,
+    Rollback(Extent),
     /// The station's writes stay in flight from now on.
     Stall(StationId),
     /// They end, and the disk is sound again.
@@ -157,15 +157,15 @@ impl State {
                 (self.ids(self.everyone())).for_each(|id| self.befall(id, Befall::Swap(1, last)));
             }
             Move::Restart(id) => self.befall(id, Befall::Restart(None)),
-            Move::Wipe(id) => self.lose_disk(id, Some(Backup::default())),
-            Move::WipeRelays(relays) => self
+            Move::Wipe(id, extent) => self.lose_disk(id, Backup::default(), extent),
+            Move::WipeRelays(relays, extent) => self
                 .ids(relays)
-                .for_each(|id| self.lose_disk(id, Some(Backup::default()))),
+                .for_each(|id| self.lose_disk(id, Backup::default(), extent)),
             Move::StallRelays(relays) => self
                 .ids(relays)
                 .for_each(|id| self.befall(id, Befall::Stall)),
             Move::Backup => self.backup = Some(self.host(X).backup()),
-            Move::Rollback => self.lose_disk(X, self.backup.clone()),
+            Move::Rollback(extent) => self.lose_disk(X, self.backup.clone().unwrap(), extent),
             Move::Stall(id) => self.befall(id, Befall::Stall),
             Move::Unstall(id, fault) => self.befall(id, Befall::Unstall(fault)),
         }
@@ -192,9 +192,9 @@ impl State {
         self.hosts[usize::from(id)] = after.host;
     }
 
-    fn lose_disk(&mut self, id: StationId, older: Option<Backup>) {
+    fn lose_disk(&mut self, id: StationId, older: Backup, extent: Extent) {
         self.history.lost_disk(id, self.run);
-        self.befall(id, Befall::Restart(older));
+        self.befall(id, Befall::Restart(Some((older, extent))));
     }
 
     /// Goes on to the next start, vote, guard or deadline. No rank is heard between the rank slot

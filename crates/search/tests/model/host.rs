@@ -55,13 +55,25 @@ pub struct Told {
     pub delivered: Option<Run>,
 }
 
-/// A copy of a store, and of any mark.
+/// A copy of a store and of its mark. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct Backup(Arc<MemoryStore>, u64, Option<Vec<u8>>);
+pub struct Backup {
+    store: Arc<MemoryStore>,
+    store_hash: u64,
+    mark: Option<Vec<u8>>,
+}
+
+/// How much of a disk is lost, or goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Extent {
+    Store,
+    /// The mark too, so that nothing shows what a backup lacks.
+    Image,
+}
 
 impl Hash for Backup {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.1.hash(state);
+        (self.store_hash, &self.mark).hash(state);
     }
 }
 
@@ -75,7 +87,7 @@ pub enum Befall {
     /// The next epoch begins, in which the second station has taken the first one's place.
     Swap(StationId, StationId),
     /// With its own store, or with this one.
-    Restart(Option<Backup>),
+    Restart(Option<(Backup, Extent)>),
     Stall,
     Unstall(Option<WriteFault>),
 }
@@ -221,7 +233,8 @@ impl Hosts {
             true => host.store_hash(),
             false => hash_of(host.station.store.0.get(&Record::Replica)),
         };
-        let disk = (host.stalled, host.kept_disk, host.saved, store);
+        let files = (store, &host.station.mark);
+        let disk = (host.stalled, host.kept_disk, host.saved, files);
         host.hash = hash_of((node, host.salt, host.fleet.epoch(), disk));
         let mut known = self.known.lock().unwrap();
         let known = known.entry(host.hash);
@@ -235,8 +248,11 @@ impl Hosts {
 
 impl Host {
     pub fn backup(&self) -> Backup {
-        let (store, mark) = (self.station.store.clone(), self.station.mark.clone());
-        Backup(Arc::new(store), self.store_hash(), mark)
+        Backup {
+            store: Arc::new(self.station.store.clone()),
+            store_hash: self.store_hash(),
+            mark: self.station.mark.clone(),
+        }
     }
 
     fn run(&self) -> Run {
@@ -274,12 +290,11 @@ impl Host {
             }
             Befall::Add(amount) => _ = self.station.submit(amount.into(), &Input::add(amount)),
             Befall::Restart(ref older) => {
-                if let Some(Backup(older, _, mark)) = older {
-                    // A backup is an image, with its mark. A wipe leaves the mark.
-                    if mark.is_some() {
+                if let Some((Backup { store, mark, .. }, extent)) = older {
+                    if *extent == Extent::Image {
                         self.station.mark.clone_from(mark);
                     }
-                    (self.station.store, self.kept_disk) = (MemoryStore::clone(older), false);
+                    (self.station.store, self.kept_disk) = (MemoryStore::clone(store), false);
                 }
                 self.reboot();
                 self.advance();
