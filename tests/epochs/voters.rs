@@ -27,6 +27,15 @@ impl Fleet {
         }
     }
 
+    fn take_fence_out_of_scenario(&self) {
+        self.change_scenario(|it| {
+            for relay in &mut it.stations[ROVERS..] {
+                (relay.role, relay.duty, relay.colour) = (Role::Retired, None, None);
+            }
+            (it.class.schedule, it.class.fence) = (ScheduleKind::OneSpeaker, None);
+        });
+    }
+
     fn voters(&self) -> Value {
         self.status(0)["last_commit"]["voters"].take()
     }
@@ -251,16 +260,25 @@ fn a_change_chooses_which_relays_vote() {
 }
 
 #[test]
+fn no_epoch_by_hand_takes_the_fence_away_and_then_waits_for_every_rover() {
+    let mut fleet = in_the_field();
+    fleet.stop(7..8);
+    fleet.take_fence_out_of_scenario();
+    let line = format!("provision mesh --out next --after fleet {VIA} --first-run 4 --unfenced");
+    fleet.refuses(&line, "`fleet apply --unfenced`");
+    fleet.run(&format!("{line} --without-old-quorum"));
+    fleet.give(0..7, "next");
+    fleet.stop(ROVERS..usize::MAX);
+    fleet.play(2..=4);
+    assert_eq!(fleet.census(5), json!([7, 255]));
+}
+
+#[test]
 fn a_fleet_loses_its_fence_and_gains_another_with_a_rover_away() {
     let mut fleet = in_the_field();
     fleet.stop(7..8);
     let fenced = fleet.scenario();
-    fleet.change_scenario(|it| {
-        for relay in &mut it.stations[ROVERS..] {
-            (relay.role, relay.duty, relay.colour) = (Role::Retired, None, None);
-        }
-        (it.class.schedule, it.class.fence) = (ScheduleKind::OneSpeaker, None);
-    });
+    fleet.take_fence_out_of_scenario();
     let is_in = |fleet: &Fleet, epoch: u32| fleet.status(0)["last_commit"]["epoch"] == epoch;
     fleet.change("apply fleet mesh --unfenced");
     let run = fleet.play_until(2..10, |_| is_in(&fleet, 1));

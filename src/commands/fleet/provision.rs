@@ -124,6 +124,14 @@ impl Provision {
              rover, or bring a rover's folder into that of --after. If no rover is left, --without-old-quorum gives up \
              every run that the relays alone have"
         );
+        // No relay is visited, so none would learn that its runs have ended.
+        let ends_fence = last.is_some_and(|it| it.fence.is_some()) && roster.fence.is_none();
+        ensure!(
+            !ends_fence || self.over_the_air || self.without_old_quorum,
+            "only a commit of the relays shows the rovers their last run, so runs would wait for every rover. Keep the \
+             fence in this epoch, and then take it away with `fleet apply --unfenced`. If the relays are gone, \
+             --without-old-quorum gives up any run that the rovers who are on have missed"
+        );
         let may_refuse = (!self.unfenced).then_some(&*self.scenario);
         let (mut difference, mut lines) = (EpochDifference::default(), Vec::new());
         if let Some((parent, folders)) = after {
