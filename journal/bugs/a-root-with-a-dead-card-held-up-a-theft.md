@@ -10,6 +10,6 @@
 
 We did not put the change's name into the voters' entries, so that any proposer could name it. That adds 64 bits to each entry for the sake of one broken relay.
 
-**Cost.** In such a run the root is further from the centre. Posts can hear that, a run before they would hear the change.
+**Cost.** In such a run the root is further from the centre. Posts can hear that, a run before they would hear the change. [That is mended since](a-hung-card-foretold-a-theft.md).
 
 **Test.** `a_root_that_lags_behind_an_announcement_leaves_the_proposal_to_another`.

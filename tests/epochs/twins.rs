@@ -135,3 +135,28 @@ fn twins_have_one_fence_one_class_and_one_tap_through_every_change() {
         "the control"
     );
 }
+
+#[test]
+fn relays_in_the_middle_whose_cards_are_gone_do_not_foretell_a_theft() {
+    let taps = |is_stolen: bool| {
+        let mut fleet = provisioned(|it| {
+            it.posts = Post::numbered(dense_posts(it).iter().step_by(5).map(|it| it.place));
+        });
+        fleet.count_each();
+        // The root is among them.
+        let middle = ROVERS.midpoint(fleet.stations.len());
+        for relay in middle - 1..=middle + 1 {
+            fleet.erase(&format!("fleet/station-{relay}/identity"));
+        }
+        fleet.play_through(1);
+        if is_stolen {
+            assert_eq!(fleet.change("stolen fleet 7")["first_run"], 4);
+        }
+        fleet.play(2..=3);
+        fleet.await_epoch(0, is_stolen.into());
+        let timing = Timing::of(&fleet.roster("fleet").class);
+        let tap = |run| fleet.dir().join(format!("air/tap/run-{run}.csv"));
+        [2, 3].map(|run| Recording::read(&tap(run), &timing))
+    };
+    assert_eq!(difference(&taps(true), &taps(false)), None);
+}

@@ -127,8 +127,13 @@ impl Enclosure {
 impl Recipient {
     /// An announcement less its signature, if that is the operator's.
     pub fn verify<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        Self::verify_under(&self.operator, bytes)
+    }
+
+    /// The same with only the `operator`'s public key.
+    pub fn verify_under<'a>(operator: &[u8; 32], bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (signed, signature) = bytes.split_last_chunk()?;
-        let operator = VerifyingKey::from_bytes(&self.operator).ok()?;
+        let operator = VerifyingKey::from_bytes(operator).ok()?;
         let verdict = operator.verify_strict(signed, &Signature::from_bytes(signature));
         verdict.is_ok().then_some(signed)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::change::{Refusal, Source, Standing};
+use quiet_mesh_core::change::{Refusal, Source};
 use quiet_mesh_core::{Recent, abridge, erase_stack, unabridge};
 use quiet_mesh_radio::Planning;
 
@@ -15,8 +15,8 @@ use super::gate::{Gate, GateOrders, planning};
 use super::{Shared, State, random_salt};
 use crate::Folder;
 use crate::fleet::{
-    Arrival, Identity, Outlook, RadioClock, Recovery, Saving, ShutOut, epochs,
-    install_announcement, note_in_force,
+    Arrival, Identity, Outlook, Recovery, Saving, ShutOut, epochs, install_announcement,
+    note_in_force,
 };
 
 impl Disk {
@@ -27,9 +27,8 @@ impl Disk {
         is_committed: bool,
     ) -> Result<()> {
         let (current, pending) = shared.update(|it| (it.identity.clone(), it.pending.clone()));
-        // A station that has lost its epoch's files can still take a whole one. One that was abridged by
-        // another epoch is not for this station.
-        let Some(bytes) = unabridge(heard, &current.common_text().unwrap_or_default()) else {
+        // One that was abridged by another epoch is not for this station.
+        let Some(bytes) = unabridge(heard, &current.common_text()) else {
             return Ok(());
         };
         let cannot_install = "cannot install the announcement that was heard";
@@ -39,12 +38,14 @@ impl Disk {
         let new = roster.as_successor();
         let weighed = shared.update(|state| {
             let source = state.changes.weigh(&new, is_committed, &state.node)?;
-            let clock = state.radio_clock();
-            // It is passed on before it is saved, or every hop would wait for a card.
-            if source == Some(Source::Offer) && clock == RadioClock::Believed && !is_committed {
-                (state.changes).hold(Some(roster.pending(Standing::Offered, false)), heard);
-                state.pending = None;
+            if source == Some(Source::Offer) && !is_committed {
+                state.hold_in_memory(&roster, heard);
             }
+            let is_unsaved = (state.only_in_memory.take_if(|it| *it == new.serial)).is_some();
+            let (source, clock) = (
+                source.or(is_unsaved.then_some(Source::Offer)),
+                state.radio_clock(),
+            );
             Ok(source.map(|it| (it, clock, state.changes.named())))
         });
         let (source, clock, named) = match weighed {
@@ -110,12 +111,7 @@ impl Disk {
             anyhow::Ok(Draws::new(Arc::new(next), &keys, random_salt()?))
         };
         let next = outlook.identity.map(open).transpose()?;
-        let known = shared
-            .lock()
-            .identity
-            .clone()
-            .common_text()
-            .unwrap_or_default();
+        let known = shared.lock().identity.clone().common_text();
         let abridged = abridge(&outlook.announcement, &known);
         let is_handed = next.as_ref().is_some_and(|it| it.identity.is_handed());
         let is_caught_up = next.as_ref().is_some_and(|it| it.identity.is_caught_up());

@@ -13,6 +13,7 @@ mod faults;
 mod former;
 mod gate;
 mod gathered;
+mod glance;
 pub(crate) mod hearing;
 mod last_run;
 mod last_seen;
@@ -137,7 +138,7 @@ impl Daemon {
         }
         let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         let home = (binding.home(folder)).context("cannot read the identity's folder")?;
-        let mut mark = MarkFile::open(folder);
+        let mut mark = MarkFile::open(folder, &identity);
         mark.begin(&identity, boot, &store, home);
         node.recall_mark(mark.latest().map(|it| Record::Mark.encode(&it)).as_deref());
         node.move_into(home);

@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    ClockStep, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Slot, StationId, StoreError, Time,
+    ClockStep, Event, Keys, Node, PhaseKind, Plan, Recent, Run, Serial, Slot, StationId,
+    StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -40,6 +41,8 @@ pub(crate) struct State {
     pub pending: Option<Arc<Identity>>,
     /// Its standing on the disk.
     pub(super) saved_standing: Option<Standing>,
+    /// A pending epoch that the disk's thread has yet to install.
+    pub(super) only_in_memory: Option<Serial>,
     /// Whether the disk says that it has never heard its own epoch to be in force.
     pub(super) is_awaited: bool,
     pub(super) former: Option<Former>,
@@ -190,6 +193,7 @@ impl State {
             announcement_error: None,
             identity,
             pending: None,
+            only_in_memory: None,
             saved_standing: None,
             former,
             epoch_files_wait: false,
@@ -276,8 +280,10 @@ impl State {
             .is_some_and(|it| unsaved::has(&it.path));
         self.changes.follow(&mut self.node);
         if !self.chores.is_taking_announcement {
-            self.chores.announcements = self.changes.take_heard(&mut self.node);
-            self.chores.is_taking_announcement = !self.chores.announcements.is_empty();
+            let heard = self.changes.take_heard(&mut self.node);
+            self.glance_at(&heard);
+            self.chores.is_taking_announcement = !heard.is_empty();
+            self.chores.announcements = heard;
         }
     }
 
@@ -490,6 +496,7 @@ impl State {
             // The folder is read again for these.
             pending: _,
             saved_standing: _,
+            only_in_memory: _,
             is_awaited: _,
             epoch_files_wait: _,
             shut_out: _,

@@ -1,7 +1,7 @@
 //! An epoch as it travels over the air: signed by the operator, with keys that only its stations
 //! can read.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::reports::CampKey;
 use quiet_mesh_core::{
@@ -23,6 +23,11 @@ pub(super) struct Announcement {
     roster: Roster,
     pub enclosure: Enclosure,
 }
+
+/// The error of an announcement whose signature does not hold.
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged, or was not signed with the operator key of this station's epoch")]
+pub struct NotSigned;
 
 impl OperatorKey {
     /// What station `id` of `roster` is given, which is under these `forks`.
@@ -170,10 +175,8 @@ impl Roster {
 
 impl Announcement {
     /// Reads `bytes`, and nothing of them before the operator's signature is checked.
-    pub fn read(bytes: &[u8], recipient: &Recipient) -> Result<Self> {
-        let signed = recipient.verify(bytes).context(
-            "it is damaged, or was not signed with the operator key of this station's epoch",
-        )?;
+    pub fn read(bytes: &[u8], operator: &[u8; 32]) -> Result<Self> {
+        let signed = Recipient::verify_under(operator, bytes).ok_or(NotSigned)?;
         if let Some((mut charter, enclosure, trailer)) = Enclosure::read(signed) {
             state_timetable(&mut charter.class);
             let roster = Roster::of_charter(charter, trailer);

@@ -6,7 +6,6 @@ use anyhow::Result;
 use quiet_mesh_core::change::{Changeover, Standing};
 use quiet_mesh_core::{Courier, Fountain};
 
-use super::identity::ANNOUNCEMENT;
 use super::{Identity, unsaved};
 use crate::Folder;
 use crate::folder::replace_file;
@@ -50,7 +49,7 @@ impl Identity {
     /// The station's part in changes during this epoch.
     pub fn open_changeover(&self, salt: u64) -> Result<Changeover> {
         let timing = self.fleet.timing().clone();
-        let current = Fountain::new(self.serial(), &self.announcement()?);
+        let current = Fountain::new(self.serial(), &self.announcement);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
         // A beacon tells others that the epoch is committed, so it takes a record of that.
@@ -86,7 +85,7 @@ impl Identity {
     }
 
     fn is_confirmed(&self) -> bool {
-        let layout = self.announcement().ok().and_then(|it| it.first().copied());
+        let layout = self.announcement.first().copied();
         self.has_mark(CONFIRMED) || layout < Some(FIRST_LAYOUT_TO_CONFIRM) && !self.is_handed()
     }
 
@@ -99,14 +98,9 @@ impl Identity {
         unsaved::exists(&self.path.join(name))
     }
 
-    /// Empty if the epoch went by hand.
-    pub fn announcement(&self) -> Result<Vec<u8>> {
-        Ok(self.read(ANNOUNCEMENT)?.unwrap_or_default().to_vec())
-    }
-
     /// What announcements are abridged by during this epoch.
-    pub fn common_text(&self) -> Result<Vec<u8>> {
-        Ok((self.card.roster.charter())
-            .common_text(&self.announcement()?, &self.card.roster.table_history))
+    pub fn common_text(&self) -> Vec<u8> {
+        (self.card.roster.charter())
+            .common_text(&self.announcement, &self.card.roster.table_history)
     }
 }

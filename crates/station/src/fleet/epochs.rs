@@ -100,7 +100,7 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         terrain: identity.card.roster.terrain(identity.site.as_ref()),
         keys: identity.open_keys()?.1,
         recipient: identity.recipient()?,
-        announcement: identity.announcement()?,
+        announcement: identity.announcement.clone(),
         rest: identity.card.roster.rest,
         rests: identity.card.roster.rests(),
         table_history: identity.card.roster.table_history.clone(),

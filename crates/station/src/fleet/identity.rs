@@ -88,6 +88,10 @@ pub(crate) struct Identity {
     pub site: Option<Site>,
     /// The sync word of its beacon.
     pub beacon_word: Option<u32>,
+    /// The operator's public key, and its own epoch's announcement unless that went by hand. With these it reads the
+    /// next, whatever has become of the disk.
+    pub(super) operator: Option<[u8; 32]>,
+    pub announcement: Vec<u8>,
     extras: Vec<&'static str>,
     binding: [u8; 32],
 }
@@ -131,6 +135,10 @@ impl Identity {
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
         let mut identity = Identity {
             beacon_word: None,
+            operator: None,
+            announcement: extras
+                .get(ANNOUNCEMENT)
+                .map_or(Vec::new(), |it| it.to_vec()),
             path: path.into(),
             fleet,
             site: site.transpose().with_context(damaged(SITE))?,
@@ -138,8 +146,9 @@ impl Identity {
             card,
             binding,
         };
-        identity.beacon_word = erasing_stack(|| {
-            anyhow::Ok((identity.open_recipient()?).map(|it| SyncWords::of_beacon(&it.courier_key)))
+        (identity.beacon_word, identity.operator) = erasing_stack(|| {
+            let public = |it: Recipient| (SyncWords::of_beacon(&it.courier_key), it.operator);
+            anyhow::Ok(identity.open_recipient()?.map(public).unzip())
         })?;
         Ok(identity)
     }

@@ -220,6 +220,10 @@ pub(crate) fn install_announcement(
         }
         return Ok(installed);
     }
+    // Two computers have signed in one millisecond. A commit of that name must not begin one here and another there.
+    if (epochs.waiting.iter()).any(|it| it.serial() == roster.serial()) {
+        bail!(Refusal::Outranked(roster.epoch));
+    }
     let shut_out = |roster: &Roster, reason: String| {
         if let Err(error) = epochs.keep_refused(bytes, roster, standing) {
             log::warn!("a restart will forget that this station is shut out: {error}");
@@ -311,15 +315,17 @@ impl Epochs<'_> {
     }
 }
 
+const NO_RECIPIENT: &str =
+    "an earlier release provisioned this station: carry one epoch to it by hand";
+
 impl Identity {
     pub(super) fn recipient(&self) -> Result<Recipient> {
-        let by_hand = "an earlier release provisioned this station: carry one epoch to it by hand";
-        self.open_recipient()?.context(by_hand)
+        self.open_recipient()?.context(NO_RECIPIENT)
     }
 
-    /// The roster and the keys in an announcement, if this epoch's operator has signed it.
+    /// The roster and the keys in an announcement, if this epoch's operator has signed it. It reads no file.
     pub fn read_announcement(&self, bytes: &[u8]) -> Result<(Roster, Enclosure)> {
-        let announced = Announcement::read(bytes, &self.recipient()?)?;
+        let announced = Announcement::read(bytes, &self.operator.context(NO_RECIPIENT)?)?;
         Ok((announced.roster(&self.card.roster), announced.enclosure))
     }
 

@@ -26,6 +26,7 @@ mod turn;
 pub(crate) mod unsaved;
 mod voters;
 
+pub use announcement::NotSigned;
 pub use courier::{hand_follower, note_in_force};
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub use erasure::{RadioClock, Recovery};

@@ -80,7 +80,7 @@ impl Outlook {
     fn with_keys(running: &Identity, next: Identity, standing: Standing) -> Result<Self> {
         Ok(Outlook {
             pending: Some(next.card.roster.pending(standing, true)),
-            announcement: next.announcement()?,
+            announcement: next.announcement.clone(),
             shut_out: left_behind(running, &next),
             identity: Some(next),
         })

@@ -105,7 +105,7 @@ impl OperatorFolders {
     /// An `epoch` that a `station`'s folder has the keys of.
     pub fn parent_at(&self, station: &Folder, epoch: u32, catalog: &Catalog) -> Result<Parent> {
         let identity = Identity::load(&station.epoch(epoch), catalog)?;
-        let (announcement, mut roster) = (identity.announcement()?, identity.card.roster);
+        let (announcement, mut roster) = (identity.announcement, identity.card.roster);
         let heard = station.names(&roster);
         let name = |id| {
             let has_it =

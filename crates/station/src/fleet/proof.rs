@@ -10,7 +10,7 @@ impl Identity {
     /// Whether the epoch went by hand, and the station has seen no run commit in it.
     pub(super) fn is_unproven(&self) -> bool {
         self.fleet.epoch() > 0
-            && self.announcement().is_ok_and(|it| it.is_empty())
+            && self.announcement.is_empty()
             && !unsaved::exists(&self.path.join(PROVEN))
     }
 
