@@ -9,6 +9,8 @@
 **Fix.** While no quorum of the entries holds it, the name is deferred. Any voter may save such a proposal, and its commit begins nothing. It still keeps rivals out, and takes force once a quorum holds it.
 Letting that relay vote for the change itself would have begun an epoch with no quorum.
 
+[Later](../how-long-a-change-may-be-deferred.md) a theft was made an exception.
+
 **Cost.** With no fence, an entry says that it holds a change only after a commit. So a change whose naming run fails there is one run later.
 
 **Tests.** `a_command_is_named_and_committed_only_by_a_quorum_that_it_keeps`, and the control `NothingIsDeferred` in `crates/search/tests/commands.rs`.

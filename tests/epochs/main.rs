@@ -10,6 +10,7 @@ mod field;
 mod fleet;
 mod forced;
 mod handed;
+mod held_up;
 mod hiding;
 mod inputs;
 mod interrupted;

@@ -3,7 +3,7 @@
 //! The core says which command a station keeps, which one a proposal names, and who is a quorum. A step is a whole
 //! run: any relays enter, any hear the proposal, and any of those hear that it has committed.
 
-use quiet_mesh_core::chain::{Disk, Entrant, Entrants, Epoch, Header, Named};
+use quiet_mesh_core::chain::{Candidate, Disk, Entrant, Entrants, Epoch, Header, Named};
 use quiet_mesh_core::change::{Ancestors, Holdings, Pending, Source, Standing, Successor};
 use quiet_mesh_core::{Role, Run, Serial, StationId, serial_of};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -15,6 +15,8 @@ const ALL: Set = (1 << RELAYS) - 1;
 const THEFT: u32 = 1;
 const FIRST: u32 = 2;
 const SECOND: u32 = 3;
+
+/// The relay that the theft shuts out, and that the first change does if it is a [replacement](Story::replaces).
 const STOLEN: usize = 3;
 
 /// Relays, a bit each.
@@ -32,8 +34,8 @@ fn serial(epoch: u32) -> Serial {
     serial_of(epoch, epoch.into())
 }
 
-fn has_keys(relay: usize, epoch: u32) -> bool {
-    (relay, epoch) != (STOLEN, THEFT)
+fn has_keys(relay: usize, epoch: u32, replaces: bool) -> bool {
+    relay != STOLEN || epoch == 0 || (epoch != THEFT && !replaces)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,11 +44,13 @@ enum Breach {
     RunUndone,
     /// The stolen relay's vote has helped its theft to begin, which may leave that with no quorum.
     ThiefVotes,
+    /// A run of the first epoch commits after the theft has, and does not begin that.
+    ThiefStays,
     /// Calm runs begin an ordinary change ahead of the theft, though none had been named.
     TheftWaits,
     /// A calm run aborts while changes begin one after the other.
     RunLost,
-    /// A bare quorum of the first epoch commits nothing.
+    /// A bare quorum of the first epoch commits nothing, though it does not need a thief whose theft has been named.
     Stall,
 }
 
@@ -58,6 +62,7 @@ enum Broken {
     TheftIsOrdinary,
     NamesNeedNoHolders,
     NothingIsDeferred,
+    TheftIsDeferred,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,11 +100,13 @@ enum Step {
 struct Story {
     runs: Run,
     broken: Option<Broken>,
+    /// Whether the first change shuts the same relay out, as hardware that is worn.
+    replaces: bool,
     epochs: [Epoch; 4],
 }
 
 impl Story {
-    fn new(runs: Run, broken: Option<Broken>) -> Story {
+    fn new(runs: Run, broken: Option<Broken>, replaces: bool) -> Story {
         let roles = [&[Role::Relay; RELAYS][..], &[Role::Rover]].concat();
         let first = Epoch::first(0, &roles, 1).fenced(0..RELAYS as StationId);
         let epochs = [0, THEFT, FIRST, SECOND].map(|number| {
@@ -107,12 +114,15 @@ impl Story {
                 number,
                 ..first.clone()
             };
-            epoch.fixed.retain(|it| has_keys(it.0.into(), number));
+            epoch
+                .fixed
+                .retain(|it| has_keys(it.0.into(), number, replaces));
             epoch
         });
         Story {
             runs,
             broken,
+            replaces,
             epochs,
         }
     }
@@ -131,6 +141,8 @@ impl Story {
             is_theft: epoch == THEFT && self.broken != Some(Broken::TheftIsOrdinary),
             is_forced: false,
             is_unfenced: false,
+            season: 0,
+            rest: 1,
         }
     }
 
@@ -147,7 +159,7 @@ impl Story {
             pending: relay.pending.map(|it| Pending {
                 epoch: self.successor(it),
                 standing: Standing::Offered,
-                has_keys: has_keys(id, it),
+                has_keys: has_keys(id, it, self.replaces),
             }),
             named: header.and_then(|it| Some(it.command?.serial)),
         };
@@ -160,7 +172,8 @@ impl Story {
     }
 
     fn players(&self, fleet: &Fleet, epoch: u32) -> Set {
-        let plays = |&id: &usize| fleet.relays[id].epoch == epoch && has_keys(id, epoch);
+        let plays =
+            |&id: &usize| fleet.relays[id].epoch == epoch && has_keys(id, epoch, self.replaces);
         each(ALL).filter(plays).map(|it| 1 << it).sum()
     }
 
@@ -180,21 +193,27 @@ impl Story {
         header
             .command
             .take_if(|_| self.broken == Some(Broken::NamesAreForgotten));
-        let offered = own.pending.map(|it| Named {
-            serial: serial(it),
-            since: fleet.run,
-            ends_fence: false,
-            is_deferred: false,
+        let offered = own.pending.map(|it| Candidate {
+            named: Named {
+                serial: serial(it),
+                since: fleet.run,
+                ends_fence: false,
+                is_deferred: false,
+            },
+            is_in_time: true,
+            may_be_deferred: match self.broken {
+                Some(Broken::NothingIsDeferred) => false,
+                Some(Broken::TheftIsDeferred) => true,
+                _ => (self.successor(it).deferred_through((0, 1))).is_some(),
+            },
         });
         let holds = |id: StationId| {
             let held = relay(id.into())
                 .pending
-                .filter(|&it| has_keys(id.into(), it));
+                .filter(|&it| has_keys(id.into(), it, self.replaces));
             held.is_some() && held == own.pending || self.broken == Some(Broken::NamesNeedNoHolders)
         };
         let mut header = epoch.name_command(header, base.as_ref(), fixed, offered, holds);
-        (header.command.iter_mut())
-            .for_each(|it| it.is_deferred &= self.broken != Some(Broken::NothingIsDeferred));
         // No disk is lost here, so that only multiplies the states.
         header.idle_from = None;
         Some((header, newest.map_or(!fleet.has_commit, |it| it.1)))
@@ -215,8 +234,9 @@ impl Story {
         let begins =
             (header.begins()).and_then(|named| (1..=SECOND).find(|&it| serial(it) == named.serial));
         let may_vote = |&id: &usize| {
-            let is_keyless =
-                |epoch| !has_keys(id, epoch) && self.broken != Some(Broken::KeylessVote);
+            let is_keyless = |epoch| {
+                !has_keys(id, epoch, self.replaces) && self.broken != Some(Broken::KeylessVote)
+            };
             begins.is_none_or(|it| fleet.relays[id].pending == Some(it) && !is_keyless(it))
         };
         let (epoch, voters) = (
@@ -228,6 +248,10 @@ impl Story {
         let commits = is_quorum(voters.clone().collect());
         let needs_thief =
             begins == Some(THEFT) && !is_quorum(voters.filter(|&it| it != STOLEN).collect());
+        // Forgotten names would show here first, and are to show what else they break.
+        let keeps_thief = fleet.begun >> THEFT & 1 == 1
+            && (header.epoch, begins) == (0, None)
+            && self.broken != Some(Broken::NamesAreForgotten);
         if commits {
             (fleet.begun, fleet.has_commit) = (fleet.begun | begins.map_or(0, |it| 1 << it), true);
             let rivals = 1 << THEFT | 1 << FIRST;
@@ -235,6 +259,7 @@ impl Story {
                 (fleet.begun & rivals == rivals, Breach::RivalsBegin),
                 (!is_sound, Breach::RunUndone),
                 (needs_thief, Breach::ThiefVotes),
+                (keeps_thief, Breach::ThiefStays),
             ];
             fleet.breach = fleet
                 .breach
@@ -279,7 +304,8 @@ impl Story {
         let is_unnamed = fleet.begun == 0 && !names(FIRST);
         let stalls = |on: Set| {
             let mut calm = fleet.clone();
-            !(0..3).any(|_| self.play_calmly(&mut calm, on, &[THEFT, FIRST]))
+            let needs_thief = names(THEFT) && on >> STOLEN & 1 == 1;
+            !needs_thief && !(0..3).any(|_| self.play_calmly(&mut calm, on, &[THEFT, FIRST]))
         };
         let breaches = [
             (is_unnamed && calm.begun != 1 << THEFT, Breach::TheftWaits),
@@ -414,7 +440,9 @@ impl Model for Story {
 
 #[test]
 fn changes_in_a_row_lose_no_run_and_a_theft_waits_for_none() {
-    assert_eq!(Story::new(3, None).search(), Ok(()));
+    for replaces in [false, true] {
+        assert_eq!(Story::new(3, None, replaces).search(), Ok(()));
+    }
 }
 
 #[test]
@@ -425,13 +453,15 @@ fn each_rule_of_commands_is_needed() {
         (Broken::TheftIsOrdinary, Breach::TheftWaits),
         (Broken::NamesNeedNoHolders, Breach::Stall),
         (Broken::NothingIsDeferred, Breach::Stall),
+        (Broken::TheftIsDeferred, Breach::ThiefStays),
     ] {
-        assert_eq!(Story::new(3, Some(rule)).search(), Err(breach), "{rule:?}");
+        let story = Story::new(3, Some(rule), rule == Broken::NothingIsDeferred);
+        assert_eq!(story.search(), Err(breach), "{rule:?}");
     }
 }
 
 #[test]
 #[ignore = "deep"]
 fn deep_changes_in_a_row_over_four_runs() {
-    assert_eq!(Story::new(4, None).search(), Ok(()));
+    assert_eq!(Story::new(4, None, false).search(), Ok(()));
 }

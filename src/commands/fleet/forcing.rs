@@ -12,7 +12,7 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
         "this fleet's rovers vote. If a quorum of them is gone for good, retire them by hand with `provision --after --without-old-quorum`"
     );
     ensure!(
-        !via.has_committed(),
+        !via.has_committed() || via.is_held_up(),
         "that station's last run committed, so a quorum is left: `fleet replace` or `fleet retire` what is destroyed"
     );
     // A rover may have no cell among the relays that are left. It would then begin the epoch alone.

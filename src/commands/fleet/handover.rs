@@ -2,13 +2,13 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::change::Refusal;
 use quiet_mesh_private::open_private;
 use quiet_mesh_station::{
-    Folder, OperatorFolder, OperatorFolders, Roster, hand_announcement, hand_follower,
+    Folder, NotSigned, OperatorFolder, OperatorFolders, Roster, hand_announcement, hand_follower,
 };
 
 use super::field::Change;
@@ -21,19 +21,39 @@ const HANDED: &str = "handed";
 /// The last line of that, once no station has the epoch any more.
 const RECALLED: &str = "recalled";
 
+/// An announcement's file that no station would take.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}", .0.display())]
+struct Unusable(PathBuf);
+
 /// Gives the station the epoch in the folder `made`.
 pub(super) fn hand_over(made: &Path, via: &Via) -> Result<()> {
     let file = made.join(OperatorFolder::ANNOUNCEMENT);
-    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let bytes = fs::read(&file).with_context(|| Unusable(file.clone()))?;
     note_handed(made, &via.folder)?;
     if via.is_early() {
         let (epoch, abridged) = (via.parent.roster.epoch, via.parent.abridged(&bytes));
         hand_follower(&via.folder, epoch, &abridged)?;
         return Ok(via.folder.client().reload().map(drop)?);
     }
-    hand_announcement(&via.folder, &bytes, via.catalog)?;
+    match hand_announcement(&via.folder, &bytes, via.catalog) {
+        Err(error) if error.is::<NotSigned>() => return Err(error.context(Unusable(file))),
+        handed => handed?,
+    };
     via.folder.client().reload()?;
     via.folder.take_names(made, via.catalog)
+}
+
+/// The same for one that an earlier command has made. Returns false if its file is lost or damaged, which must not
+/// hold up every later change.
+pub(super) fn hand_over_again(made: &Path, via: &Via) -> Result<bool> {
+    match hand_over(made, via) {
+        Err(error) if error.is::<Unusable>() => {
+            eprintln!("warning: that change is not handed over again: {error:#}");
+            Ok(false)
+        }
+        handed => handed.map(|()| true),
+    }
 }
 
 /// Records that the `station` is about to be given the epoch in the folder `made`.
@@ -97,12 +117,14 @@ pub(super) fn finish_last<'a>(
         return Ok(None);
     };
     via.check_stays_in(&last.roster)?;
-    match hand_over(last.path(), via) {
+    let is_handed = match hand_over_again(last.path(), via) {
         Err(error) if error.is::<Refusal>() && via.pending.is_some() => {
             return Ok(Some(&last.roster));
         }
         handed => handed?,
+    };
+    if is_handed {
+        via.pending = Some(last.roster.clone());
     }
-    via.pending = Some(last.roster.clone());
     Ok(None)
 }

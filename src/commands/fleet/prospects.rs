@@ -19,6 +19,23 @@ pub(super) fn prospects(via: &Via, folders: &OperatorFolders) -> Result<Vec<Rost
     Ok(known.cloned().chain(rounds).collect())
 }
 
+/// The earlier epochs in which runs may still commit, if no commit has ruled that out. The station's own may have
+/// begun by the clock, with its hardware, or by a commit that most voters have not heard.
+pub(super) fn may_still_be_played(via: &Via, folders: &OperatorFolders) -> Vec<Roster> {
+    let (own, last) = (&via.parent.roster, via.status.last_commit);
+    let names_own = last.and_then(|it| it.begins()).map(|it| it.serial) == Some(own.serial());
+    // Only a theft is never deferred.
+    if (names_own && own.is_theft) || (!names_own && via.may_sign()) {
+        return Vec::new();
+    }
+    let earlier =
+        (folders.line_of(own).map(|it| it.roster.clone())).filter(|it| it.epoch < own.epoch);
+    match last {
+        Some(last) => earlier.filter(|it| it.epoch >= last.epoch).collect(),
+        None => earlier.take(1).collect(),
+    }
+}
+
 /// Erases the stations' folders of any rival that was made for the same words as the epoch `in_force`.
 pub(super) fn void_twins(in_force: &Roster, asked: &str, folders: &OperatorFolders) -> Result<()> {
     for twin in folders.all() {

@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use quiet_mesh_client::RunReport;
-use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
 use quiet_mesh_station::{OperatorFolder, OperatorFolders, Roster};
 use serde::Serialize;
@@ -13,10 +12,10 @@ use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::field::Target;
-use super::prospects::prospects;
+use super::prospects::{may_still_be_played, prospects};
 use super::request::Request;
 use super::thefts::Thefts;
-use super::via::{Footing, Via};
+use super::via::{Footing, Via, held_up};
 use super::waiting::await_turn;
 use crate::commands::terminal::{counted, print};
 
@@ -92,22 +91,6 @@ fn not_taken(via: &Via, folders: &OperatorFolders) -> Vec<u32> {
         asked_since.push(asked);
     }
     epochs
-}
-
-/// The earlier epochs that the fleet may be in, if no commit has shown the station's own. That may have begun by the
-/// clock, or with its hardware.
-fn may_still_be_played(via: &Via, folders: &OperatorFolders) -> Vec<Roster> {
-    let (own, last) = (&via.parent.roster, via.status.last_commit);
-    let names_own = |it: Header| it.begins().is_some_and(|it| it.serial == own.serial());
-    if via.may_sign() || last.is_some_and(names_own) {
-        return Vec::new();
-    }
-    let earlier =
-        (folders.line_of(own).map(|it| it.roster.clone())).filter(|it| it.epoch < own.epoch);
-    match last {
-        Some(last) => earlier.filter(|it| it.epoch >= last.epoch).collect(),
-        None => earlier.take(1).collect(),
-    }
 }
 
 /// The text fails while stolen hardware has keys. JSON lists that, for programs that watch a theft take force.
@@ -209,6 +192,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
         }
         None => lines.push("No change is under way at that station.".into()),
     }
+    lines.extend(held_up(status));
     lines.extend(unheld.iter().map(|epoch| {
         format!(
             "That station lacks epoch {epoch}, which these folders have made: repeat its command."

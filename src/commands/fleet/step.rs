@@ -13,9 +13,9 @@ use quiet_mesh_station::{OperatorFolder, OperatorFolders, Roster};
 
 use super::draft::Draft;
 use super::field::Change;
-use super::handover::{finish_last, hand_over, has_never_left, note_displaced};
+use super::handover::{finish_last, hand_over_again, has_never_left, note_displaced};
 use super::outcome::{Outcome, Stage};
-use super::prospects::{prospects, void_folders};
+use super::prospects::{may_still_be_played, prospects, void_folders};
 use super::repeats::{earlier, in_force, is_done, name_by_ids};
 use super::request::Request;
 use super::rounds::check_no_round_waits;
@@ -137,7 +137,7 @@ impl<'a> Look<'a, '_> {
                     return Ok(Some(tell(Outcome::nothing_to_do(pending, Stage::UnderWay))));
                 };
                 if !self.change.target().dry_run {
-                    hand_over(own.path(), via)?;
+                    hand_over_again(own.path(), via)?;
                 }
                 return Ok(Some(tell(Outcome::repeat(own, Stage::UnderWay))));
             }
@@ -148,7 +148,11 @@ impl<'a> Look<'a, '_> {
             None if made.is_some_and(|it| self.told.contains(&it.roster.serial())) => true,
             None => is_done(self.change, made, via, self.folders)?,
         };
+        let is_thief_in_doubt = may_still_be_played(via, self.folders)
+            .iter()
+            .any(keeps_thief);
         Ok(has_it.then(|| match (via.footing, made) {
+            _ if is_thief_in_doubt => Step::AwaitRun,
             (Footing::Settled, Some(made)) => tell(Outcome::repeat(made, Stage::InForce)),
             (Footing::Settled, None) => tell(Outcome::nothing_to_do(last, Stage::InForce)),
             _ => Step::AwaitRun,

@@ -143,7 +143,7 @@ impl<'a> Via<'a> {
     pub fn is_too_late_for(&self, later: &Roster) -> bool {
         let started = self.status.clock.and_then(|it| it.run);
         let last_run = match later.is_forced {
-            true if self.may_sign() => return true,
+            true if self.may_sign() && !self.is_held_up() => return true,
             true => Some(later.first_run + self.runs(RUNS_OF_GRACE)),
             false => later.as_successor().last_run,
         };
@@ -153,6 +153,12 @@ impl<'a> Via<'a> {
     /// Whether its last run has committed, as a change needs.
     pub fn may_sign(&self) -> bool {
         matches!(self.footing, Footing::Restarted | Footing::Settled)
+    }
+
+    /// Whether runs commit, but no change can: one is deferred, and the voters that it keeps are no quorum.
+    pub fn is_held_up(&self) -> bool {
+        let lacks_quorum = |it| lost_quorum(self, it).is_some();
+        held_up(&self.status).is_some() && self.pending.as_ref().is_some_and(lacks_quorum)
     }
 
     /// The station as it will be once that `pending` epoch has begun.
@@ -316,6 +322,20 @@ pub(super) fn has_outlived(status: &Status, change: &Roster) -> bool {
     let is_too_late = |it: &Header| last_run.is_some_and(|last| it.run >= last);
     (status.last_commit.filter(is_too_late)).is_some_and(|it| {
         it.epoch < change.epoch && it.command.is_none_or(|it| it.serial != change.serial())
+    })
+}
+
+/// A note, if the station's last commit has deferred a change.
+pub(super) fn held_up(status: &Status) -> Option<String> {
+    let last = status.last_commit.filter(|it| it.epoch == status.epoch)?;
+    let way_on = match last.voters.is_fixed {
+        true => "say `fleet force`",
+        false => "go by hand with `provision --after --without-old-quorum`",
+    };
+    last.command.filter(|it| it.is_deferred).map(|_| {
+        format!(
+            "The change under way may have committed unheard, so no other can go first. It begins once more of the voters that it keeps are on. If those are gone for good, {way_on}. That drops the change, and shuts out all that is listed as stolen."
+        )
     })
 }
 

@@ -9,7 +9,7 @@ use quiet_mesh_core::Run;
 use quiet_mesh_station::{Roster, epochs_held};
 
 use super::field::{Change, Target};
-use super::via::{Via, has_outlived};
+use super::via::{Via, has_outlived, held_up};
 
 /// A wait ends in failure so many runs after the one that should have ended it.
 pub(super) const RUNS_AWAITED: Run = 6;
@@ -44,8 +44,13 @@ fn watch(
 ) -> Result<()> {
     eprintln!("Waiting, since {why}.");
     let (client, mut seen, mut since) = (via.folder.client(), None, Instant::now());
+    let mut is_hold_up_told = false;
     loop {
         let status = status_of(&client)?;
+        if let Some(note) = held_up(&status).filter(|_| !is_hold_up_told) {
+            eprintln!("{note}");
+            is_hold_up_told = true;
+        }
         if seen.replace(status.clock) != Some(status.clock) {
             since = Instant::now();
         }

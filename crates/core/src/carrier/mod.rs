@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use core::hash::Hasher;
 use core::ops::Range;
 
-use crate::chain::{Disk, Header, Named};
+use crate::chain::{Candidate, Disk, Header, Named};
 use crate::fence::{Index, LinkEstimates};
 use crate::reports::{Heard, Offer};
 use crate::snapshot::decision::PackedDecision;
@@ -24,6 +24,8 @@ pub(crate) struct Command {
     pub first_run: Run,
     /// See [`Successor::last_run`](crate::change::Successor::last_run).
     pub last_run: Option<Run>,
+    /// See [`Successor::deferred_through`](crate::change::Successor::deferred_through).
+    pub deferred_through: Option<Run>,
     /// Whether the station has saved its keys, and so can vote for it.
     pub has_keys: bool,
     /// See [`Named::ends_fence`].
@@ -33,14 +35,21 @@ pub(crate) struct Command {
 }
 
 impl Command {
-    /// As a proposal would name it, if `fleet` could play it next after `run`.
-    pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<Named> {
+    /// As it stands in `run`, if `fleet` could play it next after that.
+    pub fn due_after(&self, fleet: &crate::Fleet, run: Run) -> Option<Candidate> {
         let is_in_time = self.last_run.is_none_or(|last| run <= last);
-        (self.first_run <= run + fleet.rest() && is_in_time).then_some(Named {
+        let may_be_deferred = Some(run) <= self.deferred_through;
+        let named = Named {
             serial: self.serial,
             since: run,
             ends_fence: self.ends_fence,
             is_deferred: false,
+        };
+        let is_due = self.first_run <= run + fleet.rest();
+        (is_due && (is_in_time || may_be_deferred)).then_some(Candidate {
+            named,
+            is_in_time,
+            may_be_deferred,
         })
     }
 }

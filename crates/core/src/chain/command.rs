@@ -6,6 +6,18 @@
 use super::{Disk, Entrant, Epoch, Header, Named};
 use crate::StationId;
 
+/// The command that a proposer holds, as it stands in one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Candidate {
+    /// As the first proposal to name it would.
+    pub named: Named,
+    /// Whether this run may still be that one.
+    pub is_in_time: bool,
+    /// Whether this run may commit without beginning it, though an earlier one may have committed it unheard.
+    /// See [`Successor::deferred_through`](crate::change::Successor::deferred_through).
+    pub may_be_deferred: bool,
+}
+
 impl Header {
     /// The change that takes force once it has committed.
     pub fn begins(&self) -> Option<Named> {
@@ -28,7 +40,7 @@ impl Epoch {
         mut header: Header,
         base: Option<&Header>,
         voters: &[Entrant],
-        offered: Option<Named>,
+        offered: Option<Candidate>,
         hold: impl Fn(StationId) -> bool,
     ) -> Header {
         let sound = voters.iter().filter(|it| it.disk == Disk::Sound);
@@ -45,15 +57,18 @@ impl Epoch {
                     .iter()
                     .any(|it| it.snapshot == Some(self.version(base)))
         });
-        let new = offered.filter(|_| is_voters_own && is_quorum(&|it| hold(it.id)));
+        let new =
+            offered.filter(|it| it.is_in_time && is_voters_own && is_quorum(&|it| hold(it.id)));
+        let deferrable = offered.filter(|it| it.may_be_deferred);
         let has_holders =
             || header.is_quorum(self, voters.iter().map(|it| it.id).filter(|&it| hold(it)));
         // A voter that it shuts out holds no keys of it, and may be needed for a quorum.
         let kept = header.command.filter(may_have_committed).map(|it| Named {
-            is_deferred: offered.is_some_and(|own| own.serial == it.serial) && !has_holders(),
+            is_deferred: deferrable.is_some_and(|own| own.named.serial == it.serial)
+                && !has_holders(),
             ..it
         });
-        header.command = kept.or(new);
+        header.command = kept.or(new.map(|it| it.named));
         header.idle_from.take_if(|_| header.command.is_some());
         header
     }

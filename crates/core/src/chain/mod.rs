@@ -14,6 +14,7 @@ mod memberships;
 mod operator;
 mod stored;
 
+pub use command::Candidate;
 pub use epoch::{Electorate, Epoch, Start, quorum_of};
 pub use header::{Disk, Entrant, Entrants, Header, Named, Version, may_enter};
 pub use mark::Mark;

@@ -277,11 +277,14 @@ impl Changeover {
         let carried = [(turn, bytes)].into_iter().chain(follower);
         node.announce(&Vec::from_iter(carried.filter(|_| !has_lapsed)));
         let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
+        let deferred_through =
+            epoch.deferred_through((self.fleet.link().season, self.fleet.rest()));
         node.hold_command(Some(Command {
             ends_fence,
             serial: epoch.serial,
             first_run: epoch.first_run,
             last_run: epoch.last_run,
+            deferred_through: deferred_through.filter(|_| !has_lapsed),
             // No relay could vote in such an epoch, so none needs its keys.
             has_keys: pending.has_keys && !self.is_unsaved || ends_fence,
             // A rover that brought on what it has only heard would bear on when that takes force.

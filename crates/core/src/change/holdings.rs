@@ -24,6 +24,10 @@ pub struct Successor {
     pub is_forced: bool,
     /// Whether it has no fence.
     pub is_unfenced: bool,
+    /// Its season.
+    pub season: u32,
+    /// It plays one run in so many.
+    pub rest: Run,
 }
 
 /// How an epoch has come to a station.
@@ -90,7 +94,8 @@ impl Successor {
     /// That of an announcement.
     pub fn of(charter: &Charter, trailer: &Trailer) -> Self {
         // Up to 0.15.0 no last run was signed.
-        let grace = RUNS_OF_GRACE * Run::from(trailer.rest.max(1));
+        let rest = Run::from(trailer.rest.max(1));
+        let grace = RUNS_OF_GRACE * rest;
         let may_lapse = !trailer.is_theft && !trailer.is_forced;
         Successor {
             serial: serial_of(charter.epoch, charter.issued_ms),
@@ -100,7 +105,20 @@ impl Successor {
             is_theft: trailer.is_theft,
             is_forced: trailer.is_forced,
             is_unfenced: charter.class.fence.is_none(),
+            season: charter.season,
+            rest,
         }
+    }
+
+    /// The last run that may name it, and commit without beginning it, where the `parent` has that season and rest.
+    /// Later ones wait for its holders.
+    ///
+    /// No run does so with a theft, so any commit that names one shows that the thief is in no later run. A new
+    /// season or period was signed for a time. Any other change is as good late, and so stops no bare quorum.
+    pub fn deferred_through(&self, parent: (u32, Run)) -> Option<Run> {
+        let is_timely = (self.season, self.rest) != parent;
+        let last_run = self.last_run.filter(|_| is_timely);
+        (!self.is_theft).then_some(last_run.unwrap_or(Run::MAX))
     }
 
     /// The greater goes first.

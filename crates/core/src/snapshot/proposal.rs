@@ -11,7 +11,7 @@ use super::orders::{Letter, Note};
 use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
 use crate::basics::set::StationSet;
-use crate::chain::{Entrant, Named};
+use crate::chain::{Candidate, Entrant};
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
 /// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
@@ -131,7 +131,7 @@ impl Proposal {
 
     /// Has one that gossip has drafted from these `papers` name any `command` that a quorum of them holds.
     #[must_use]
-    pub fn naming(mut self, fleet: &Fleet, papers: Papers<'_>, command: Option<Named>) -> Self {
+    pub fn naming(mut self, fleet: &Fleet, papers: Papers<'_>, command: Option<Candidate>) -> Self {
         let Papers { entries, base, .. } = papers;
         let voters = super::quorum::entrants(fleet, self.run(), entries);
         let hold = |id| {

@@ -18,6 +18,9 @@ pub(super) enum Change {
     Nothing,
     /// A rover retires, and a relay's place passes to new hardware.
     Theft(StationId),
+    /// The same for hardware that is not stolen.
+    #[cfg_attr(not(test), expect(dead_code))]
+    Replace(StationId),
     /// Gives the vote to the fixed stations below this id.
     Force(StationId),
     /// Moves the runs to an unused part of the period, as a new timetable does.
@@ -119,7 +122,7 @@ impl Operator {
         let mut floor = parent.fleet.link().floor;
         match change {
             Change::Nothing => {}
-            Change::Theft(id) => {
+            Change::Theft(id) | Change::Replace(id) => {
                 leaves
                     .iter_mut()
                     .for_each(|it| _ = it.take_if(|it| *it == id));

@@ -1,7 +1,7 @@
 //! Histories that a storm seldom draws, and what posts hear of a change, a break and a heal.
 
 use quiet_mesh_core::chain::Header;
-use quiet_mesh_core::change::Refusal;
+use quiet_mesh_core::change::{RUNS_OF_GRACE, Refusal, Successor};
 use quiet_mesh_core::{PhaseKind, Run, StationId};
 
 use super::operator::Change;
@@ -108,34 +108,77 @@ fn last_commit(world: &World, id: StationId) -> Header {
         .unwrap()
 }
 
+/// A `change` shuts out a relay that makes up the quorum: from the start, or once the change has been named. Plays
+/// through run 4, and returns a relay that stays and the last that was lost.
+fn shut_out_of_a_bare_quorum(
+    change: fn(StationId) -> Change,
+    is_lost_in_mid_run: bool,
+) -> (World, StationId, StationId) {
+    let (mut world, relays, quorum) = short_fence();
+    let (kill, mut blocks) = (
+        |it: &mut World, id: &StationId| it.stations[usize::from(*id)].host.crash(),
+        0,
+    );
+    relays[quorum + usize::from(is_lost_in_mid_run)..]
+        .iter()
+        .for_each(|id| kill(&mut world, id));
+    hand_over(&mut world, relays[0], change(relays[1]), 0, true);
+    world.play_period(|_| {});
+    let timing = world.stations[0].epoch().fleet.timing().clone();
+    world.play_period(|world| {
+        if timing.block(blocks).kind == PhaseKind::Spread {
+            kill(world, &relays[quorum]);
+        }
+        blocks += 1;
+    });
+    (0..2).for_each(|_| world.play_period(|_| {}));
+    (world, relays[0], relays[quorum])
+}
+
 #[test]
 fn a_command_is_named_and_committed_only_by_a_quorum_that_it_keeps() {
-    for is_lost_in_mid_run in [false, true] {
-        let (mut world, relays, quorum) = short_fence();
-        let (via, stolen) = (relays[0], relays[1]);
-        // The stolen relay makes up the quorum: from the start, or once the command has been named.
-        let (kill, mut blocks) = (
-            |it: &mut World, id: &StationId| it.stations[usize::from(*id)].host.crash(),
-            0,
-        );
-        relays[quorum + usize::from(is_lost_in_mid_run)..]
-            .iter()
-            .for_each(|id| kill(&mut world, id));
-        hand_over(&mut world, via, Change::Theft(stolen), 0, true);
-        world.play_period(|_| {});
-        let timing = world.stations[0].epoch().fleet.timing().clone();
-        world.play_period(|world| {
-            if timing.block(blocks).kind == PhaseKind::Spread {
-                kill(world, &relays[quorum]);
-            }
-            blocks += 1;
-        });
-        (0..2).for_each(|_| world.play_period(|_| {}));
-        let last = last_commit(&world, via);
-        assert_eq!((last.epoch, last.begins()), (0, None));
-        assert_eq!(last.command.is_some(), is_lost_in_mid_run);
-        assert_eq!(last.run, 4, "no run waits for it");
+    let (theft, replacement): (fn(_) -> _, fn(_) -> _) = (Change::Theft, Change::Replace);
+    for (change, is_named) in [(theft, false), (replacement, false), (replacement, true)] {
+        let (mut world, via, _) = shut_out_of_a_bare_quorum(change, is_named);
+        while world.run < 2 * RUNS_OF_GRACE {
+            let last = last_commit(&world, via);
+            assert_eq!((last.epoch, last.begins()), (0, None));
+            assert_eq!(last.command.is_some(), is_named);
+            assert_eq!(last.run + 1, world.run, "no run waits for it");
+            world.play_period(|_| {});
+        }
         assert_eq!(world.faults, [""; 0]);
+    }
+}
+
+/// These relays hear just the same if the lost one has voted, and has told the operator of the commit.
+#[test]
+fn no_run_counts_a_thief_whose_theft_may_have_committed() {
+    let (mut world, via, lost) = shut_out_of_a_bare_quorum(Change::Theft, true);
+    assert_eq!(last_commit(&world, via).run, 1);
+    world.stations[usize::from(lost)].restart();
+    (0..3).for_each(|_| world.play_period(|_| {}));
+    assert_eq!(last_commit(&world, via).epoch, 1);
+    assert_eq!(world.faults, [""; 0]);
+}
+
+#[test]
+fn no_new_season_or_period_is_deferred_past_its_last_run() {
+    let (mut world, relays, _) = short_fence();
+    hand_over(&mut world, relays[0], Change::Nothing, 0, true);
+    let pending = world.stations[usize::from(relays[0])].changes.pending();
+    let plain = pending.unwrap().epoch.clone();
+    for (season, rest, through) in [
+        (0, 1, Some(Run::MAX)),
+        (1, 1, plain.last_run),
+        (0, 2, plain.last_run),
+    ] {
+        let change = Successor {
+            season,
+            rest,
+            ..plain.clone()
+        };
+        assert_eq!(change.deferred_through((0, 1)), through);
     }
 }
 

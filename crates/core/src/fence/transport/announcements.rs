@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use super::blob_buffer::BlobBuffer;
 use crate::carrier::Command;
-use crate::chain::Named;
+use crate::chain::Candidate;
 use crate::fence::frames::{Kind, Label};
 use crate::snapshot::hash;
 use crate::{Fleet, Run, Serial};
@@ -50,8 +50,8 @@ impl Announcements {
         self.outgoing = announcements.iter().map(labelled).collect();
     }
 
-    /// The tag and the name of its command, if a proposal of `run` may name that.
-    pub fn due_after(&self, fleet: &Fleet, run: Run) -> Option<(u16, Named)> {
+    /// Its command and the tag of that, if a proposal of `run` may name it.
+    pub fn due_after(&self, fleet: &Fleet, run: Run) -> Option<(u16, Candidate)> {
         Some((
             tag_of(&self.outgoing.first()?.bytes),
             self.command?.due_after(fleet, run)?,

@@ -50,7 +50,7 @@ pub(super) struct RelayState {
     pub has_committed: bool,
     pub battery: u8,
     /// The tag and the name of the one that it would name.
-    pub command: Option<(u16, crate::chain::Named)>,
+    pub command: Option<(u16, crate::chain::Candidate)>,
     run: Run,
     /// The blobs that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
@@ -269,7 +269,7 @@ impl Drafter for RelayState {
             .filter(|it| [0, it.0].contains(&self.announcement))
             .map(|it| it.1)
             // Relays fall silent once the fence has ended, so the rovers who take over must see that commit.
-            .filter(|it| !it.ends_fence || rows.len() >= quorum_of(self.fleet.rovers()));
+            .filter(|it| !it.named.ends_fence || rows.len() >= quorum_of(self.fleet.rovers()));
         let holders = BTreeSet::from_iter(
             entries
                 .iter()

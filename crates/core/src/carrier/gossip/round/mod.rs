@@ -26,7 +26,7 @@ pub(crate) struct Round {
     id: StationId,
     pub run: Run,
     /// The one that its drafts name, if a quorum holds any.
-    pub command: Option<crate::chain::Named>,
+    pub command: Option<crate::chain::Candidate>,
     seal: Seal,
     /// The start of the block being played.
     slot: Option<Slot>,
