@@ -82,7 +82,7 @@ pub(super) fn step(
             shared.update(|it| (it.identity.clone(), it.pending.clone(), it.epoch_files_wait));
         let is_noted = waits && unsaved::has(&identity.path);
         let notes = Notes {
-            unsaved_epoch: is_noted.then(|| identity.announcement().ok()).flatten(),
+            unsaved_epoch: is_noted.then(|| identity.announcement.clone()),
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
             taken_back_from: prepared.taken_back_from(),
         };
