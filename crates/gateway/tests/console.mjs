@@ -18,14 +18,16 @@ const url = said.match(/console: (\S+)/)[1];
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 const problems = [];
-// The two orders that are too long. The browser logs a refusal at a moment of its own, so each is judged by its request.
-const isOverlong = (request) => request.url() === `${url}orders` && /"(x{2000}|y{600})"/.test(request.postData());
+// Two orders are too long, and the forged one is once not sent as JSON. The browser logs a refusal at a moment of its
+// own, so each is judged by its request.
+const refusable = { 400: /"forged"/, 422: /"(x{2000}|y{600})"/ };
+const isWrong = (answer) => answer.status() in refusable && !(answer.url() === `${url}orders` && refusable[answer.status()].test(answer.request().postData()));
 async function open(options) {
   const page = await browser.newPage(options);
   page.setDefaultTimeout(600_000);
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (line) => line.type() === "error" && !/net::ERR|status of 4(00|22)/.test(line.text()) && problems.push(line.text()));
-  page.on("response", (it) => [400, 422].includes(it.status()) && !isOverlong(it.request()) && problems.push(`${it.status()} for ${it.url()}`));
+  page.on("response", (it) => isWrong(it) && problems.push(`${it.status()} for ${it.url()}`));
   page.on("request", (it) => it.url().startsWith(url) || problems.push(`it fetched ${it.url()}`));
   await page.goto(url);
   return page;
