@@ -183,7 +183,8 @@ impl Client {
         let unsure = (folder.filter(|_| delivery.submission().add.is_some()))
             .map(|it| Note::under("unsure/", it, status, delivery.key()));
         let earlier = unsure.as_ref().and_then(|it| it.read::<Resend>().pop());
-        let known = folder.map(|it| notes::note_sending(self, it, status, delivery.key()));
+        let list = |since| self.checksums_since(since);
+        let known = folder.map(|it| notes::note_sending(it, status, delivery.key(), list));
         let known = known.transpose()?.unwrap_or(Knowledge::Partial);
         delivery.noting.is_sure |= known == Knowledge::Whole && earlier.is_none();
         let earlier_date =

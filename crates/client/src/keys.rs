@@ -3,6 +3,7 @@
 use quiet_mesh_core::Stamp;
 use serde::{Deserialize, Serialize};
 
+use crate::notes::checksum;
 use crate::{Client, Error};
 
 /// Some of the keys that a station has taken since a run, newest first.
@@ -10,7 +11,7 @@ use crate::{Client, Error};
 pub struct KeyPage {
     /// Each one's [digest](Self::digest).
     pub digests: Vec<String>,
-    /// Each one's [checksum](Self::checksum), for a client that has no BLAKE3.
+    /// Each one's CRC-32 in hex, for a client that has no BLAKE3.
     #[serde(default)]
     pub checksums: Vec<String>,
     /// What to ask for the next page with, if there may be one.
@@ -26,11 +27,6 @@ impl KeyPage {
         Self::hex(quiet_mesh_core::TakenKeys::digest(key))
     }
 
-    /// Its CRC-32, in hex.
-    pub fn checksum(key: &str) -> String {
-        format!("{:08x}", crc32fast::hash(key.as_bytes()))
-    }
-
     fn hex(digest: u64) -> String {
         format!("{:016x}", digest.swap_bytes())
     }
@@ -40,7 +36,7 @@ impl From<quiet_mesh_core::TakenKeys> for KeyPage {
     fn from(taken: quiet_mesh_core::TakenKeys) -> Self {
         KeyPage {
             digests: taken.digests.into_iter().map(Self::hex).collect(),
-            checksums: taken.texts.iter().map(|it| Self::checksum(it)).collect(),
+            checksums: taken.texts.iter().map(|it| checksum(it)).collect(),
             before: taken.before,
             whole: taken.is_whole,
         }

@@ -20,7 +20,7 @@ use quiet_mesh_private::{create_private_folder, open_private};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, Error, KeyPage, Status};
+use crate::{Error, Status};
 
 /// The lines of one key at one station.
 pub(crate) struct Note {
@@ -33,7 +33,7 @@ pub(crate) struct Note {
 struct Visit {
     #[serde(flatten)]
     date: Stamp,
-    /// The [checksums](KeyPage::checksum) of the keys that the station had taken since the last, from any client.
+    /// The [checksums](checksum) of the keys that the station had taken since the last, from any client.
     /// A sender by MQTT cannot list them.
     keys: Option<String>,
 }
@@ -56,12 +56,17 @@ pub(crate) fn default_folder() -> Option<PathBuf> {
     Some((named.map(PathBuf::from).or_else(in_home))?.join("quiet-mesh"))
 }
 
-/// Notes that `key` is sent now to the station of `client`, which has this `status`.
+/// A key's CRC-32, in hex.
+pub(crate) fn checksum(key: &str) -> String {
+    format!("{:08x}", crc32fast::hash(key.as_bytes()))
+}
+
+/// Notes that `key` is sent now to the station with this `status`, which lists its keys in `checksums_since`.
 pub(crate) fn note_sending(
-    client: &Client,
     folder: &Path,
     status: &Status,
     key: &str,
+    checksums_since: impl FnOnce(Stamp) -> Result<String, Error>,
 ) -> Result<Knowledge, Error> {
     let note = Note::under("sent/", folder, status, "");
     let mut visits = note.read::<Visit>();
@@ -78,12 +83,12 @@ pub(crate) fn note_sending(
     let mut is_whole = (status.lapse).is_none_or(|lapse| dates.any(|it| lapse.has(it)));
     // Notes that lack lost keys must not seem to have them all after a second loss.
     if last != Some(date) && (is_whole || !status.forgot_keys) {
-        let keys = Some(client.checksums_since(last.unwrap_or_default())?);
+        let keys = Some(checksums_since(last.unwrap_or_default())?);
         let visit = Visit { date, keys };
         is_whole &= note.append_if(&visit, |_| true).is_ok();
         visits.push(visit);
     }
-    let checksum = KeyPage::checksum(key);
+    let checksum = checksum(key);
     let was_taken = (visits.iter().flat_map(|it| &it.keys)).any(|it| it.contains(&checksum));
     let is_unnoted = || {
         Note::of(folder, status, key)
