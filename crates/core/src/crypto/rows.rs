@@ -5,12 +5,10 @@
 
 use alloc::vec::Vec;
 
-use aes::Aes128Enc;
 use fpe::ff1::FF1;
 
-use super::erased::Erased;
 use super::keys::{Key, operators_row_key};
-use super::numerals::Numerals;
+use super::numerals::{Numerals, SharedAes};
 use super::seal::Cipher;
 use super::stack::erasing_stack;
 use crate::chain::Epoch;
@@ -22,7 +20,7 @@ pub(crate) struct RowKey {
     seed: Key,
     /// FF1 of NIST SP 800-38G adds no bit to a row. A pad would not either, but a copy of a rover would use
     /// it twice.
-    blocks: Erased<FF1<Aes128Enc>>,
+    blocks: FF1<SharedAes>,
     messages: Cipher,
 }
 
@@ -125,7 +123,7 @@ impl RowKey {
     fn of(seed: Key) -> RowKey {
         let blocks = FF1::new(seed.derive(b"blocks").short(), 2).expect("a valid radix");
         RowKey {
-            blocks: Erased::new(blocks),
+            blocks,
             messages: Cipher::new(&seed.derive(b"messages")),
             seed,
         }
@@ -152,12 +150,12 @@ impl RowKey {
     /// Takes a `block` of three bytes or more.
     pub fn encipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
         let sealed = self.blocks.encrypt(tweak, &Numerals::from_bytes(block));
-        sealed.expect("long enough").bytes().collect()
+        sealed.expect("long enough").bytes().to_vec()
     }
 
     pub fn decipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
         let opened = self.blocks.decrypt(tweak, &Numerals::from_bytes(block));
-        opened.expect("long enough").bytes().collect()
+        opened.expect("long enough").bytes().to_vec()
     }
 
     /// Equal messages of one `kind` give equal bytes, so several rovers can each send a part of one.
