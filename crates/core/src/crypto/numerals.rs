@@ -14,133 +14,109 @@ use super::erased::Erased;
 use crate::MAX_FIELDS;
 
 const ROOM: usize = 4 * MAX_FIELDS;
-const HALF_WORDS: usize = ROOM / 2 / 8;
 
 /// Its copies share one expanded key.
 #[derive(Clone)]
 pub(super) struct SharedAes(Arc<Erased<Aes128Enc>>);
 
-/// A string of bits. Each byte gives its lowest bit first.
+/// As a big-endian number, whose highest bit is the first of the string.
+#[derive(Clone, Copy)]
 pub(super) struct Numerals {
-    len: usize,
-    bytes: [u8; ROOM],
-}
-
-/// Half of one, as a number whose highest bit is the first of the string. Its lowest word comes first.
-pub(super) struct Half {
     count: usize,
-    words: [u64; HALF_WORDS],
-}
-
-/// That number in as few big-endian bytes as hold any such.
-pub(super) struct Digits {
-    len: usize,
-    padded: [[u8; 8]; HALF_WORDS],
+    number: [u8; ROOM],
 }
 
 impl Numerals {
-    pub fn from_bytes(given: &[u8]) -> Self {
-        let (len, mut bytes) = (given.len(), [0; ROOM]);
-        bytes[..len].copy_from_slice(given);
-        Numerals { len, bytes }
+    /// Each byte gives its lowest bit first.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let mut number = [0; ROOM];
+        (number.iter_mut().zip(bytes)).for_each(|(own, it)| *own = it.reverse_bits());
+        let count = 8 * bytes.len();
+        Numerals { count, number }
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes[..self.len]
+    pub fn bytes(&self) -> impl Iterator<Item = u8> {
+        self.as_ref().iter().map(|it| it.reverse_bits())
+    }
+
+    /// Half of a string of bytes is made of whole nibbles.
+    fn from_nibbles(nibbles: usize, nibble: impl Fn(usize) -> u8) -> Self {
+        let (count, mut number) = (4 * nibbles, [0; ROOM]);
+        for nth in 0..nibbles {
+            let byte = &mut number[(nth + nibbles % 2) / 2];
+            *byte = *byte << 4 | nibble(nth);
+        }
+        Numerals { count, number }
+    }
+
+    fn nibble(&self, nth: usize) -> u8 {
+        let place = nth + self.count / 4 % 2;
+        self.number[place / 2] << (place % 2 * 4) >> 4
+    }
+
+    /// Adds `sign` times a big-endian number, and drops what overflows.
+    fn add(mut self, sign: i16, other: impl Iterator<Item = u8>) -> Self {
+        let (mut digits, mut len, mut carry) = ([0; ROOM], 0, 0);
+        other.for_each(|it| (digits[len], len) = (it, len + 1));
+        let own = self.number[..self.count.div_ceil(8)].iter_mut().rev();
+        for (own, &other) in own.zip(digits[..len].iter().rev()) {
+            let sum = i16::from(*own) + sign * i16::from(other) + carry;
+            (*own, carry) = (sum as u8, sum >> 8);
+        }
+        self.number[0] &= u8::MAX >> (self.count % 8);
+        self
     }
 }
 
-/// Half of a string of bytes is made of whole nibbles, whose bits run the other way than a number's.
-fn reversed(nibble: u8) -> u8 {
-    nibble.reverse_bits() >> 4
+impl AsRef<[u8]> for Numerals {
+    fn as_ref(&self) -> &[u8] {
+        &self.number[..self.count.div_ceil(8)]
+    }
 }
 
 impl NumeralString for Numerals {
-    type Ops = Half;
+    type Ops = Self;
 
     fn is_valid(&self, radix: u32) -> bool {
         radix == 2
     }
 
     fn numeral_count(&self) -> usize {
-        8 * self.len
+        self.count
     }
 
-    fn split(&self) -> (Half, Half) {
-        let half = |first: usize| {
-            let (count, mut words) = (4 * self.len, [0; HALF_WORDS]);
-            for (place, nth) in (first..first + self.len).rev().enumerate() {
-                let nibble = reversed(self.bytes[nth / 2] >> (nth % 2 * 4));
-                words[place / 16] |= u64::from(nibble) << (place % 16 * 4);
-            }
-            Half { count, words }
-        };
-        (half(0), half(self.len))
+    fn split(&self) -> (Self, Self) {
+        let nibbles = self.count / 8;
+        let half = |first| Numerals::from_nibbles(nibbles, |nth| self.nibble(first + nth));
+        (half(0), half(nibbles))
     }
 
-    fn concat(a: Half, b: Half) -> Self {
-        let (len, mut bytes) = (a.count / 4, [0; ROOM]);
-        for (first, half) in [(0, a), (len, b)] {
-            for (place, nth) in (first..first + len).rev().enumerate() {
-                let nibble = (half.words[place / 16] >> (place % 16 * 4)) as u8;
-                bytes[nth / 2] |= reversed(nibble) << (nth % 2 * 4);
-            }
-        }
-        Numerals { len, bytes }
+    fn concat(a: Self, b: Self) -> Self {
+        let nibbles = a.count / 4;
+        Numerals::from_nibbles(2 * nibbles, |nth| match nth.checked_sub(nibbles) {
+            None => a.nibble(nth),
+            Some(nth) => b.nibble(nth),
+        })
     }
 }
 
-impl Half {
-    /// Adds or subtracts a big-endian number, with a `step` that carries, and drops what overflows.
-    fn combine(
-        mut self,
-        other: impl Iterator<Item = u8>,
-        step: impl Fn(u64, u64, bool) -> (u64, bool),
-    ) -> Self {
-        if self.count <= 64 {
-            let other = other.fold(0, |word, it| word << 8 | u64::from(it));
-            self.words[0] = step(self.words[0], other, false).0 & u64::MAX >> (64 - self.count);
-            return self;
-        }
-        let (mut others, mut carry) = ([0; HALF_WORDS], false);
-        for mut byte in other {
-            for word in &mut others {
-                (*word, byte) = (*word << 8 | u64::from(byte), (*word >> 56) as u8);
-            }
-        }
-        for (nth, (word, other)) in self.words.iter_mut().zip(others).enumerate() {
-            let unused = (64 * (nth + 1)).saturating_sub(self.count) as u32;
-            (*word, carry) = step(*word, other, carry);
-            *word &= u64::MAX.unbounded_shr(unused);
-        }
-        self
-    }
-}
-
-impl Operations for Half {
-    type Bytes = Digits;
+impl Operations for Numerals {
+    type Bytes = Self;
 
     fn numeral_count(&self) -> usize {
         self.count
     }
 
-    fn to_be_bytes(&self, _radix: u32, len: usize) -> Digits {
-        let padded = core::array::from_fn(|nth| self.words[HALF_WORDS - 1 - nth].to_be_bytes());
-        Digits { len, padded }
+    fn to_be_bytes(&self, _radix: u32, _len: usize) -> Self {
+        *self
     }
 
     fn add_mod_exp(self, other: impl Iterator<Item = u8>, _radix: u32, _count: usize) -> Self {
-        self.combine(other, u64::carrying_add)
+        self.add(1, other)
     }
 
     fn sub_mod_exp(self, other: impl Iterator<Item = u8>, _radix: u32, _count: usize) -> Self {
-        self.combine(other, u64::borrowing_sub)
-    }
-}
-
-impl AsRef<[u8]> for Digits {
-    fn as_ref(&self) -> &[u8] {
-        &self.padded.as_flattened()[8 * HALF_WORDS - self.len..]
+        self.add(-1, other)
     }
 }
 
@@ -182,8 +158,8 @@ mod tests {
             let (tweak, own) = (draw.to_le_bytes(), Numerals::from_bytes(&block));
             let sealed = quick.encrypt(&tweak, &own).unwrap();
             let expected = cipher.encrypt(&tweak, &BinaryNumeralString::from_bytes_le(&block));
-            assert_eq!(sealed.bytes(), expected.unwrap().to_bytes_le());
-            assert_eq!(quick.decrypt(&tweak, &sealed).unwrap().bytes(), block);
+            assert!(sealed.bytes().eq(expected.unwrap().to_bytes_le()));
+            assert!(quick.decrypt(&tweak, &sealed).unwrap().bytes().eq(block));
         }
     }
 }

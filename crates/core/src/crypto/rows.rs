@@ -150,12 +150,12 @@ impl RowKey {
     /// Takes a `block` of three bytes or more.
     pub fn encipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
         let sealed = self.blocks.encrypt(tweak, &Numerals::from_bytes(block));
-        sealed.expect("long enough").bytes().to_vec()
+        sealed.expect("long enough").bytes().collect()
     }
 
     pub fn decipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
         let opened = self.blocks.decrypt(tweak, &Numerals::from_bytes(block));
-        opened.expect("long enough").bytes().to_vec()
+        opened.expect("long enough").bytes().collect()
     }
 
     /// Equal messages of one `kind` give equal bytes, so several rovers can each send a part of one.
