@@ -12,7 +12,14 @@ use crate::layout::FLEET;
 use crate::live::LivePage;
 use crate::processes::{Load, Processes};
 use crate::settings::ClusterSettings;
-use quiet_mesh_sim::player::{Chaos, Experiment, History, Observer, PlayReport, Player};
+use quiet_mesh_sim::player::{Chaos, Experiment, History, Observer, PlayReport, Player, Resources};
+
+/// Those that a station keeps. One that gets no thread for its algorithm does without.
+const VIRTUAL_THREADS: u64 = 2;
+const REAL_THREADS: u64 = 6;
+
+const INSTEAD: &str =
+    "play it with `simulate`, or share its stations among machines with `channel --shards`";
 
 impl ClusterSettings {
     /// Refuses what cannot be played, before anything is written.
@@ -22,6 +29,11 @@ impl ClusterSettings {
             "--pace is for the virtual clock: the real one has the radio's"
         );
         self.load.map(|_| Load::field(experiment)).transpose()?;
+        let threads = match self.clock {
+            Clock::Virtual => VIRTUAL_THREADS,
+            Clock::Real => REAL_THREADS,
+        };
+        Resources::for_processes(&experiment.setup.fleet, threads).ensure_here(INSTEAD)?;
         crate::channel::raise_descriptor_limit(experiment.timing().stations)
     }
 

@@ -8,7 +8,7 @@ use quiet_mesh_core::Catalog;
 use super::console::Console;
 use super::options::PlayOptions;
 use super::out;
-use quiet_mesh_sim::player::{History, Player, Simulated};
+use quiet_mesh_sim::player::{History, Player, Resources, Simulated};
 use quiet_mesh_testbed::layout::TAP;
 
 /// Every rover of a run holds and then frees the proposal at once. By default the allocator would ask
@@ -25,6 +25,7 @@ fn keep_heap() {
 pub(super) fn simulate(options: &PlayOptions, catalog: &Catalog, stop: &AtomicBool) -> Result<()> {
     keep_heap();
     let experiment = options.open(catalog)?;
+    Resources::to_simulate(&experiment.setup.fleet).ensure_here("or play fewer rovers")?;
     out::claim(&options.out, &[])?;
     let console = Console::introduce(&experiment, options.json)?;
     let history = History::create(&options.out)?;
