@@ -77,3 +77,13 @@ Against 0.15.0, in release builds played side by side. Figures are CPU, but for 
 
 A backup is the widest gap, and is the price of checking every row and reading the new file back. Reading it from the medium in one sweep, and hashing in large parts, then took the next backup from 2.3 s of CPU to 1.4, and from 3.5 s in all to 1.5. It still grows with the history and not with what is new, since a backup is never changed in place.
 A rover's [erasing of records](bugs/a-backup-silenced-a-rover-s-api.md) was also mended.
+
+## On an idle machine
+
+Release builds of 0.15.0 and of 30aa4da7 were played in turn, three times each, on 32 cores of an AMD EPYC. These are medians and ranges.
+
+| | 0.15.0 | Now |
+|---|---|---|
+| 2,000 of `submit --key` | 10.1 s (10.0 to 10.8) | 10.5 s (10.1 to 10.9) |
+| The rover's CPU for each of 3,000 orders | 2.03 ms (2.02 to 2.12) | 0.92 ms (0.87 to 1.01) |
+| And for each withdrawal | 2.04 ms (2.04 to 2.07) | 0.80 ms (0.79 to 0.86) |
