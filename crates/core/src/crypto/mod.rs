@@ -15,3 +15,4 @@ pub(crate) mod secrets;
 mod short_siv;
 pub(crate) mod square;
 pub(crate) mod stack;
+pub(crate) mod window;

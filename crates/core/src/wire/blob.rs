@@ -173,11 +173,6 @@ impl Blob {
         (*sum == hash(label, rest)).then(|| postcard::from_bytes(rest).ok())?
     }
 
-    /// The bytes of its value, unchecked, with zeros for each generation that is not whole.
-    pub fn value_so_far(&self) -> Vec<u8> {
-        self.solved().get(HASH_LEN..).unwrap_or_default().to_vec()
-    }
-
     fn solved(&self) -> Vec<u8> {
         let piece_len = self.rows.values().next().map_or(1, |it| it.bytes.len());
         let mut bytes = vec![0; self.count * piece_len];

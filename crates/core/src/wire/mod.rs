@@ -7,6 +7,7 @@ pub(crate) mod discard;
 pub(crate) mod echelon;
 pub(crate) mod mix;
 pub(crate) mod pieces;
+pub(crate) mod sums;
 
 /// The bytes of a frame or a sealed message that are its tag.
 pub const TAG_LEN: usize = 16;

@@ -390,7 +390,7 @@ impl Probe for Tap {
             .iter()
             .filter(|_| block.first_slot >= self.window)
         {
-            let kind = [PhaseKind::Contest, PhaseKind::Spread][usize::from(id >= 40)];
+            let kind = [PhaseKind::Contest, PhaseKind::Exchange][usize::from(id >= 40)];
             (block.layout.kind == kind).then(|| block.plans[usize::from(id)].clear());
         }
         self.plans.extend_from_slice(&block.plans[40..]);
@@ -431,20 +431,19 @@ fn twins_sound_alike_whoever_is_on_or_has_data_and_wherever_base_camp_is() {
     assert!(play(1, 3, &[0], &relays(&scenario)[25..]).posts != idle.posts);
 }
 
-/// Loses every frame of the first spread in the window, which begins at this slot.
-struct LostSpread(Slot);
+/// Loses every frame of the first exchange.
+struct LostExchange;
 
-impl Probe for LostSpread {
+impl Probe for LostExchange {
     fn plans(&mut self, block: Block<'_>) {
-        let is_spread = block.layout.kind == PhaseKind::Spread && !block.layout.is_retry;
-        if is_spread && block.first_slot > self.0 {
+        if block.layout.kind == PhaseKind::Exchange && !block.layout.is_retry {
             block.plans.iter_mut().for_each(|it| it.speak.clear());
         }
     }
 }
 
 #[test]
-fn a_window_whose_spread_fails_is_retried() {
+fn a_window_whose_exchange_fails_is_retried() {
     let reports = [true, false].map(|retries_window| {
         let mut scenario = canyon(12, 6_000.0, 1);
         scenario.class.reports = 128;
@@ -452,11 +451,74 @@ fn a_window_whose_spread_fails_is_retried() {
         let choices = scenario.class.stated.as_mut().unwrap().choices.as_mut();
         choices.unwrap().fence.as_mut().unwrap().retries_window &= retries_window;
         let mut crew = Crew::new(&scenario, 128, &[0]);
-        let window = crew.sim.fleet().timing().window().unwrap();
-        crew.play(&mut LostSpread(window.start));
+        crew.play(&mut LostExchange);
         crew.gateways[&0].conditions.len()
     });
     assert!(reports[0] == 12 && reports[1] <= 1, "{reports:?}");
+}
+
+/// The listeners of a stretch of 1,500 m, this `share` of the way from west to east.
+fn flooded(scenario: &Scenario, share: f64) -> Vec<StationId> {
+    let (mut listeners, place) = (relays(scenario), |id| {
+        scenario.stations[usize::from(id)].place
+    });
+    listeners.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
+    let middle = place(listeners[(share * listeners.len() as f64) as usize]);
+    listeners.retain(|&id| place(id).distance(middle) < 750.0);
+    listeners
+}
+
+/// All rovers but one stand on the first third of the ground, so their rows must cross all the rest.
+#[test]
+fn base_camp_reads_every_report_at_either_end_and_past_a_flood() {
+    let mut scenario = canyon(301, 18_000.0, 1);
+    let in_line = scenario.west_to_east(Role::Rover);
+    for (nth, &id) in in_line[..300].iter().enumerate() {
+        let place = scenario.stations[usize::from(in_line[nth % 100])].place;
+        scenario.stations[usize::from(id)].place = place;
+    }
+    let ends = [in_line[0], in_line[300]];
+    for flood in [None, Some(0.5), Some(0.7)] {
+        let mut crew = Crew::new(&scenario, 128, &ends);
+        impair(&mut crew.sim, &scenario, |_, _| 0.1);
+        let down = flood.map_or(Vec::new(), |it| flooded(&scenario, it));
+        down.iter().for_each(|&id| crew.sim.crash(id));
+        crew.play(&mut ());
+        let read = ends.map(|it| crew.gateways[&it].conditions.len());
+        assert_eq!(read, [301; 2], "{flood:?}");
+    }
+}
+
+/// Which relays transmit in the window's retry, and when.
+#[derive(Default)]
+struct Retried(Vec<Plan>);
+
+impl Probe for Retried {
+    fn plans(&mut self, block: Block<'_>) {
+        if block.layout.kind == PhaseKind::Exchange && block.layout.is_retry {
+            let relays = block.plans.iter().zip(block.in_fence).filter(|it| *it.1);
+            self.0.extend(relays.map(|it| it.0.clone()));
+        }
+    }
+}
+
+#[test]
+fn poor_links_bring_the_window_s_retry_whoever_is_on() {
+    let scenario = canyon(300, 9_000.0, 1);
+    let play = |loss: f64, on: StationId| {
+        let (mut crew, mut retried) = (Crew::new(&scenario, 128, &[0]), Retried::default());
+        impair(&mut crew.sim, &scenario, |a, b| {
+            if a.min(b) < 300 { 0.0 } else { loss }
+        });
+        (on..300).for_each(|id| crew.sim.crash(id));
+        crew.play(&mut retried);
+        retried.0
+    };
+    for (loss, is_retried) in [(0.1, false), (0.5, true)] {
+        let all = play(loss, 300);
+        assert_eq!(all.iter().any(|it| !it.speak.is_empty()), is_retried);
+        assert!(all == play(loss, 1));
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ fn pin_layout(name: &str, layout: &Layout) {
     );
     let waves = Vec::from_iter(stations().map(|it| (layout.turns(it), layout.rank(it))));
     pin_hash(&format!("{name}-waves"), &(waves, layout.shape()));
+    let through = Vec::from_iter(stations().map(|it| layout.through_turns(it)));
+    pin_hash(&format!("{name}-through-waves"), &through);
     // A flood far out, and one beside the root.
     let detours = [40..52, 104..116].map(|flood| {
         let down = Vec::from_iter(flood);

@@ -59,6 +59,7 @@ pub struct RelayScheduler {
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
     turns: u64,
+    through_turns: u64,
     /// Those that take their place beside a gap.
     detour: Option<u64>,
     acceptor: Option<Appointment>,
@@ -98,6 +99,7 @@ impl RelayScheduler {
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
             turns: layout.turns(station),
+            through_turns: layout.through_turns(station),
             detour: None,
             acceptor: None,
             is_proposer: false,
@@ -409,7 +411,10 @@ impl RelayScheduler {
             false => usize::MAX,
         };
         self.detour = detour(&self.layout, self.station, root, &down, least_pace);
-        self.turns = self.roll_call.turns(speakers);
+        self.turns = self.roll_call.turns(Layout::turns, speakers);
+        if timetable.load().is_window {
+            self.through_turns = self.roll_call.turns(Layout::through_turns, speakers);
+        }
     }
 
     /// Whether a stretch of listeners near it is down.
@@ -436,8 +441,7 @@ impl RelayScheduler {
     ) -> Vec<Act<Step>> {
         if block.is_retry && !self.retries {
             // One beside the count's detour may have seen no flood itself.
-            let listens =
-                block.stage == Stage::Absences && block.index > timetable.last(Stage::Spread);
+            let listens = block.stage == Stage::Absences && timetable.follows_spread(block);
             return vec![if listens { Act::Listen } else { Act::Sleep }; block.slots];
         }
         let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
@@ -468,10 +472,13 @@ impl RelayScheduler {
             let is_due = heartbeat_slot == offset % shape.heartbeat_slots;
             or_listen(is_due.then_some(top))
         };
-        // A detour leaves most listeners too few turns for their blobs. So the quick gather keeps to the waves,
+        // A detour leaves most listeners too few turns for their blobs. So a quick gather or exchange keeps to the waves,
         // and leaves the gap to the retry.
-        let is_quick = block.stage == Stage::Gather && timetable.is_quick(block);
-        let turns = self.detour.filter(|_| !is_quick).unwrap_or(self.turns);
+        let turns = match timetable.is_quick(block) {
+            true if block.stage == Stage::Gather => self.turns,
+            true if block.stage == Stage::Exchange => self.through_turns,
+            _ => self.detour.unwrap_or(self.turns),
+        };
         let has_turn = |slot: usize| turns >> (slot % CYCLE) & 1 == 1;
         // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.
         let with_round = |offset: usize, slots: usize, is_inward: bool| {
@@ -498,7 +505,9 @@ impl RelayScheduler {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),
                 },
-                Stage::Raises | Stage::Watch | Stage::Absences => in_heartbeat(offset),
+                Stage::Raises | Stage::Watch | Stage::Absences | Stage::Rousing => {
+                    in_heartbeat(offset)
+                }
                 // Any station may be the one that passes a flood.
                 Stage::Offers | Stage::Locks if block.is_retry && self.is_central => {
                     in_heartbeat(offset)
@@ -575,6 +584,7 @@ impl RelayScheduler {
                 | Stage::Reports
                 | Stage::Gather
                 | Stage::Spread
+                | Stage::Exchange
                 | Stage::Delivery => {
                     // Inward, each listener first has turns of its own.
                     or_listen(match offset.checked_sub(shape.first_turns()) {

@@ -305,9 +305,9 @@ impl RollCall {
         4 * up < self.absences.len()
     }
 
-    /// Its turns in the waves, with those of any that are down and that no other stands in for better. The
+    /// Its turns in some `waves`, with those of any that are down and that no other stands in for better. The
     /// `speakers` that it has just heard are up, whatever was said of them.
-    pub(super) fn turns(&self, speakers: &[Index]) -> u64 {
+    pub(super) fn turns(&self, waves: fn(&Layout, Index) -> u64, speakers: &[Index]) -> u64 {
         let (layout, own) = (&self.layout, self.station);
         let reach_m = layout.fence().design.reach_m;
         let is_up = |it: &Index| self.absences.get(it) == Some(&0) || speakers.contains(it);
@@ -321,13 +321,13 @@ impl RollCall {
             let is_of_use = apart_m < IN_ITS_PLACE * reach_m || up.iter().any(is_beyond);
             apart_m < reach_m && is_of_use && up.iter().all(|&it| claim(it) >= claim(own))
         };
-        let all_of = |turns, it| turns | layout.turns(it);
+        let all_of = |turns, it| turns | waves(layout, it);
         // One in its reach may have shared every turn with a station that is down, and would never be heard.
         let near = up
             .iter()
             .copied()
             .filter(|it| layout.links(own).contains(it));
         let inherited = down.into_iter().filter(inherits).fold(0, all_of);
-        layout.turns(own) | inherited & !near.fold(0, all_of)
+        waves(layout, own) | inherited & !near.fold(0, all_of)
     }
 }

@@ -205,6 +205,11 @@ frame_without_fields! {
     Decision
 }
 
+frame_without_fields! {
+    /// Tells rovers that the window's retry follows.
+    Rousing
+}
+
 /// A relay's frame in the delivery.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Delivery {

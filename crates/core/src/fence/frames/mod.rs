@@ -9,6 +9,7 @@ mod ask;
 mod blob_share;
 mod cell;
 mod crossings;
+mod exchange;
 mod format;
 mod frame;
 mod naming;
@@ -28,8 +29,10 @@ pub(crate) use cell::{
     Knock,
 };
 pub(crate) use crossings::{
-    Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, Summons, TextId, row_room,
+    Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, Rousing, Summons, TextId,
+    row_room,
 };
+pub(crate) use exchange::{Exchanged, Stock};
 pub use format::ACCEPTORS;
 pub(crate) use format::{Format, PASSES};
 pub(crate) use frame::{Frame, Incoming, Outgoing};

@@ -643,6 +643,26 @@ fn blobs_and_pieces() {
     });
 }
 
+#[test]
+fn the_exchange() {
+    let stock = |generation, rank| Stock { generation, rank };
+    pin(
+        Exchanged {
+            shortfall: Some(stock(5, 64)),
+            sums: vec![(stock(2, 9), b"a label, sum".to_vec())],
+        },
+        "0b0c500261206c6162656c2c2073756d000000000000",
+    );
+    pin(Rousing, "");
+    check(false, |format| {
+        let stocks = (0..format.rovers.div_ceil(56), 0..=64usize);
+        let stocks = stocks.prop_map(move |(generation, rank)| stock(generation, rank));
+        let sum = (stocks.clone(), vec(any::<u8>(), format.longest_row));
+        (maybe(stocks), vec(sum, Exchanged::room(&format)))
+            .prop_map(|(shortfall, sums)| Exchanged { shortfall, sums })
+    });
+}
+
 /// Lists of as many rows, of up to `longest` bytes, as [`ListSize`] lets into this `room`.
 fn lists(numbers: RowNumbers, longest: usize, room: usize) -> impl Strategy<Value = RowList> {
     let row = (prop::bool::weighted(0.05), vec(any::<u8>(), 0..=longest));

@@ -46,6 +46,11 @@ pub struct Timetable {
     window: Option<Arc<Timetable>>,
 }
 
+/// At which so many `frames` cross in their `slots`. It is a third more, since frames are lost.
+fn least_pace(frames: usize, slots: usize) -> usize {
+    (2 * CYCLE * frames).div_ceil(slots) * 4 / 3
+}
+
 impl Timetable {
     /// With the quickest frames and the least beacon. None if the radio's frames are too short.
     pub fn new(shape: Shape, load: Load) -> Option<Timetable> {
@@ -75,8 +80,7 @@ impl Timetable {
             },
             contests,
             budget,
-            // A third more, since frames are lost.
-            least_pace: (2 * CYCLE * spread.pieces).div_ceil(spread.slots[1]) * 4 / 3,
+            least_pace: least_pace(spread.pieces, spread.slots[1]),
             blocks: Vec::new(),
             window: None,
         };
@@ -84,6 +88,7 @@ impl Timetable {
         it.name_acceptors();
         it.take_entries();
         match load.crosses_twice {
+            _ if load.is_window => it.exchange()?,
             true => it.propose_with_retry(spread),
             false => it.propose_once(spread),
         }
@@ -199,14 +204,32 @@ impl Timetable {
         self.push::<frames::VoterEntries>(Stage::VoterEntries, entries);
         self.push::<frames::Gathered>(Stage::Gather, self.budget.gather[1]);
         self.choose_proposal(spread.pieces);
-        // A window that a dead proposer loses costs only time, so it is launched once.
-        let again = if self.load().is_window {
-            1
-        } else {
-            spread.pieces
-        };
-        self.push::<frames::Piece>(Stage::Launch, again);
+        self.push::<frames::Piece>(Stage::Launch, spread.pieces);
         self.push::<frames::Piece>(Stage::Spread, spread.slots[1]);
+    }
+
+    /// None if a frame has no room for a row. Any fault may keep rows from anyone, so requests go in and then out.
+    fn exchange(&mut self) -> Option<()> {
+        let rows = Some(frames::Exchanged::room(&self.format)).filter(|&it| it > 0)?;
+        let (sizing, frames) = (self.sizing, self.frames_of_window());
+        let [quick, full] = sizing.exchange_slots(frames, rows);
+        self.least_pace = least_pace(frames, full);
+        if !self.load().crosses_twice {
+            self.watch();
+            self.tell_absences(2);
+            self.push::<frames::Exchanged>(Stage::Exchange, full);
+            return Some(());
+        }
+        self.push::<frames::Exchanged>(Stage::Exchange, quick);
+        self.watch();
+        (0..2)
+            .for_each(|_| self.push::<frames::RetryRequest>(Stage::RetryRequests, sizing.flood()));
+        self.retry(|it| {
+            it.tell_absences(RETRY_ROUNDS);
+            it.push::<frames::Rousing>(Stage::Rousing, sizing.shape.heartbeat_slots);
+            it.push::<frames::Exchanged>(Stage::Exchange, full);
+        });
+        Some(())
     }
 
     fn voters_bitmaps(&self) -> usize {
@@ -355,6 +378,10 @@ impl Timetable {
         &self.blocks
     }
 
+    pub(super) fn shape(&self) -> Shape {
+        self.sizing.shape
+    }
+
     /// What it was made for.
     pub fn load(&self) -> Load {
         self.sizing.load
@@ -400,6 +427,11 @@ impl Timetable {
     pub(crate) fn last(&self, stage: Stage) -> usize {
         let index = self.blocks.iter().rposition(|it| it.stage == stage);
         index.expect("a stage of every run")
+    }
+
+    /// Whether `block` comes after the last spread. None does in the window.
+    pub(crate) fn follows_spread(&self, block: &Block) -> bool {
+        !self.load().is_window && block.index > self.last(Stage::Spread)
     }
 
     /// Whether `block` is the first round of a watch. The second is the one before the absences.

@@ -50,7 +50,9 @@ struct Slotting {
     /// The stations that each one reaches at full power.
     links: Vec<Vec<Index>>,
     turns: Vec<u64>,
+    through_turns: Vec<u64>,
     depths_m: Vec<f64>,
+    depth_m: f64,
     ranks: Vec<u16>,
     shape: Shape,
 }
@@ -187,6 +189,8 @@ impl Layout {
         };
         Slotting {
             turns: waves.turns,
+            through_turns: waves.through_turns,
+            depth_m: waves.depths_m.iter().copied().fold(1.0, f64::max),
             depths_m: waves.depths_m,
             links,
             rolls,
@@ -273,7 +277,12 @@ impl Layout {
 
     /// From the centre to the furthest station.
     pub(crate) fn depth_m(&self) -> f64 {
-        self.slotting().depths_m.iter().copied().fold(1.0, f64::max)
+        self.slotting().depth_m
+    }
+
+    /// How much of that way out `station` stands.
+    pub(crate) fn depth_share(&self, station: Index) -> f64 {
+        self.slotting().depths_m[usize::from(station)] / self.depth_m()
     }
 
     /// Whether the waves of both sides reach `station`, so that it would do as a root.
@@ -333,6 +342,11 @@ impl Layout {
     /// Its turns in a cycle of the waves while all are up, as bits.
     pub(crate) fn turns(&self, station: Index) -> u64 {
         self.slotting().turns[usize::from(station)]
+    }
+
+    /// The same in the waves that go through the centre.
+    pub(crate) fn through_turns(&self, station: Index) -> u64 {
+        self.slotting().through_turns[usize::from(station)]
     }
 }
 

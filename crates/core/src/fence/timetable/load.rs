@@ -111,10 +111,6 @@ impl Load {
         // A report has each rover's id at most once, and each relay's twice. No text may outgrow its padding.
         let id_len = 2 + usize::from(self.rovers + stations > 1 << 13);
         let report = 64 + id_len * (self.rovers + 2 * stations);
-        self.window_len()
-            + self.longest_proposal().max(report)
-            + 28
-            + 10 * ASKS.min(self.rovers)
-            + lists
+        self.longest_proposal().max(report) + 28 + 10 * ASKS.min(self.rovers) + lists
     }
 }

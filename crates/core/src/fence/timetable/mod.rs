@@ -26,3 +26,4 @@ pub(crate) use sizing::{Budget, SHORT_STATE};
 pub(crate) use stage::Binding;
 pub use stage::{Block, Stage};
 pub(crate) use waves::CYCLE;
+pub(crate) use window::Schedule;

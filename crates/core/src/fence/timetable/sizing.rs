@@ -22,6 +22,13 @@ const OUTWARD: f64 = 0.65;
 const INWARD: f64 = 1.7;
 const QUICK_SPARE_SLOTS: usize = 13;
 
+/// A detour gives a fifth of all slots to the guard that bridges a flood, and a frame in five that it sends or is
+/// sent is lost. So a frame of the exchange's full play has so many slots more than those of any crossing.
+const PAST_A_FLOOD: f64 = 2.0;
+
+/// In the exchange, a generation's front keeps to these slots a hop, inward and outward, even against the waves.
+pub(super) const FRONT_SLOTS_A_HOP: [usize; 2] = [5, 3];
+
 /// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
 /// a stolen relay could tell it from a near one.
 pub(super) const DUE_SLOTS_A_HOP: f64 = 3.0;
@@ -244,8 +251,7 @@ impl Sizing {
         let turns = (turns * senders as f64).max(0.8 * urgent as f64);
         let of_one_cell = of_one_cell.max(outward.div_ceil(2));
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
-        let of_one_cell =
-            of_one_cell.max(crowd * usize::from(load.is_window || load.row_size == RowSize::Full));
+        let of_one_cell = of_one_cell.max(crowd * usize::from(load.row_size == RowSize::Full));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
         // A snapshot that the acceptors lack goes first, also in the quick play. The rows have what follows.
@@ -282,6 +288,16 @@ impl Sizing {
                 false => self.crossing(outward + 2),
             },
         })
+    }
+
+    /// Those of both plays of an exchange of so many `frames`, the quick one first.
+    pub fn exchange_slots(&self, frames: usize, rows_a_frame: usize) -> [usize; 2] {
+        let fronts = FRONT_SLOTS_A_HOP.iter().sum::<usize>() * self.shape.crossing;
+        let turns = self.reservations.div_ceil(rows_a_frame) + 2;
+        let handing_on = self.shape.heartbeat_slots.min(SLOTS_A_TURN) * turns + SPARE_SLOTS;
+        let quick = self.quick_crossing(frames, OUTWARD).max(handing_on);
+        let full = self.crossing(frames) + (PAST_A_FLOOD * frames as f64) as usize;
+        [fronts + quick, fronts + full.max(quick * 3 / 2)]
     }
 
     pub fn spread_with(&self, len: usize) -> Option<SpreadSize> {

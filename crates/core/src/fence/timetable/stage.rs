@@ -70,6 +70,10 @@ pub enum Stage {
     /// Fixed stations repeat the current epoch for stations that were away.
     #[serde(rename = "notice")]
     Beacon,
+    /// In the window for reports, every rover's row travels to everyone.
+    Exchange,
+    /// Fixed stations that will retry that tell the rovers to stay awake.
+    Rousing,
 }
 
 impl Stage {
@@ -80,10 +84,10 @@ impl Stage {
 
     /// Whether rovers may listen in it.
     pub fn is_for_rovers(self) -> bool {
-        use Stage::{Beacon, Decision, Delivery, Echoes, Invitations, Spread};
+        use Stage::*;
         matches!(
             self,
-            Invitations | Echoes | Spread | Decision | Delivery | Beacon
+            Invitations | Echoes | Spread | Decision | Delivery | Beacon | Exchange | Rousing
         )
     }
 
@@ -102,7 +106,7 @@ impl Stage {
             Count | Decision => Binding::Proposal,
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Invitations | Watch | Absences | RetryRequests | Launch
-            | Spread | Delivery | Beacon => Binding::Nothing,
+            | Spread | Delivery | Beacon | Exchange | Rousing => Binding::Nothing,
         }
     }
 
@@ -155,11 +159,11 @@ impl Block {
         match self.stage {
             RollCall | Verdicts | Raises | Naming | Acknowledgements | Invitations | Watch
             | Absences | RetryRequests | Summons | VoterEntries | Offers | Locks | Launch
-            | Spread | Count | Decision => true,
+            | Spread | Count | Decision | Rousing => true,
             // So that no station agrees to call without the cell's draws.
             CallRequests => false,
             Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Delivery
-            | Beacon => false,
+            | Beacon | Exchange => false,
         }
     }
 }

@@ -64,6 +64,8 @@ const LINK: f64 = 0.9;
 pub(super) struct Waves {
     /// Bit `i` is set if the station speaks in slot `i` of an outward cycle.
     pub turns: Vec<u64>,
+    /// The same in waves that go from one end right through the centre, which the others hardly let a load cross.
+    pub through_turns: Vec<u64>,
     /// How far each station is from the centre, along the fence.
     pub depths_m: Vec<f64>,
     /// The same from the middle, which need not be the centre. Slots are given out in this order, and rovers go by
@@ -89,7 +91,18 @@ impl Waves {
             _ => best,
         };
         let first = waves(0.0);
+        let (places, links) = fence;
+        let listeners = (0..places.len()).filter(|&it| !is_guard(it));
+        let end = listeners.max_by_key(|&it| first.depths_m[it].to_bits());
+        let from_end_m = distances(
+            places,
+            [BROAD_LINK, LINK].map(|it| it * reach_m),
+            end.unwrap_or(0),
+        );
+        let from_end = Vec::from_iter(from_end_m.iter().map(|it| it / reach_m));
+        let (sides, moves) = (vec![false; places.len()], [0.0, hop(turnaround)]);
         Waves {
+            through_turns: give_turns(links, &from_end, &sides, &is_guard, moves),
             from_middle_m: first.from_middle_m.clone(),
             ..OTHER_STARTS.iter().fold(first, better)
         }
@@ -121,8 +134,7 @@ impl Waves {
             }
         };
         let depths_m = distances(places, [BROAD_LINK * reach_m, link_m], centre);
-        let slowness = turnaround.min(SLOWEST);
-        let hop = WAVELENGTH * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
+        let (slowness, hop) = (turnaround.min(SLOWEST), hop(turnaround));
         let depths = Vec::from_iter(depths_m.iter().map(|it| it / reach_m));
         let turns = give_turns(links, &depths, &sides, is_guard, [start, hop]);
         let hearers = |it: usize| links[it].iter().map(|&it| usize::from(it));
@@ -150,12 +162,18 @@ impl Waves {
         pieces.sort_unstable();
         Waves {
             turns,
+            through_turns: Vec::new(),
             depths_m,
             from_middle_m,
             crossing: crossing * (2 * turnaround - slowness) as usize / slowness as usize,
             pace: pieces.get(pieces.len() / 100).map_or(0, |it| it / PACED),
         }
     }
+}
+
+/// The reaches that a wave moves in a slot.
+fn hop(turnaround: u64) -> f64 {
+    WAVELENGTH * ((WAVES / turnaround.min(SLOWEST)) | 1) as f64 / CYCLE as f64
 }
 
 /// For stations so many reaches deep, and waves that have a `start` and move a `hop` of reaches in each slot.

@@ -1,23 +1,44 @@
-//! The window for reports: the run's own phases up to the spread, played again with longer rows.
+//! The window for reports: the run's own phases up to the contests, played again with longer rows, and then the
+//! exchange.
 
 use super::blocks::Timetable;
 use super::load::Load;
 use super::shape::Shape;
-use super::stage::Stage;
+use super::sizing::FRONT_SLOTS_A_HOP;
+use super::stage::{Block, Stage};
+use crate::fence::frames::Exchanged;
 use crate::wire::SHORT_TAG_LEN;
-use crate::wire::blob::MAX_PIECES;
+use crate::wire::sums::Generations;
 
-/// No frame's head is longer.
-const HEAD_LEN: usize = 32;
+/// No frame's head is longer, nor that of each row in it.
+const HEAD_LEN: usize = 16;
+const ROWS_HEAD_LEN: usize = 3;
+
+/// Longer frames gain nothing, since a slot's overhead is then under a fiftieth.
+const MOST_ROWS: usize = 16;
+
+/// Generations fall due in this share of a play, so that those which are held up have the rest.
+const DUE_SHARE: (usize, usize) = (5, 6);
+
+/// When each generation falls due at one place.
+pub(crate) struct Schedule {
+    first: [usize; 2],
+    slots: usize,
+    generations: usize,
+}
+
+impl Schedule {
+    /// The slots from which it goes inward, and outward.
+    pub fn due(&self, generation: usize) -> [usize; 2] {
+        (self.first).map(|it| it + self.slots * generation / self.generations)
+    }
+}
 
 impl Stage {
     /// Nothing in the window is saved, voted on or announced.
     pub(super) fn is_in_window(self) -> bool {
         use Stage::*;
-        !matches!(
-            self,
-            Silence | Blobs | VoterEntries | Count | Decision | Delivery | Beacon
-        )
+        !matches!(self, Silence | Blobs | Count | Decision | Delivery | Beacon)
     }
 }
 
@@ -37,24 +58,41 @@ impl Load {
             ..self
         }
     }
-
-    /// The bytes of the rows that a window's text holds.
-    pub(crate) fn window_len(&self) -> usize {
-        self.rovers * self.longest_row * usize::from(self.is_window)
-    }
 }
 
 impl Timetable {
-    /// That of a window. None if the radio's frames are too short.
+    /// That of a window, with the frames that take the least time. None if the radio's are too short.
     pub(crate) fn of_window(shape: Shape, load: Load) -> Option<Timetable> {
-        // A crossing's hops cost more with long frames, and its heads with short ones. This is near the least.
-        let quickest = (2 * load.window_len()).isqrt();
         let most = load.radio.max_frame_len.checked_sub(SHORT_TAG_LEN)?;
-        let (row, room) = (load.longest_row + 1, most.checked_sub(HEAD_LEN)?);
-        let rows = (quickest.min(room) / row).max(1);
-        // Half leaves room for what the text holds beside the rows.
-        let piece = quickest.max(2 * load.window_len() / MAX_PIECES);
-        let lens = [rows * row, piece].map(|it| most.min(it + HEAD_LEN));
-        Timetable::with_frames(shape, load, lens)
+        let len = |rows| most.min(HEAD_LEN + rows * (ROWS_HEAD_LEN + load.longest_row));
+        let all =
+            (1..=MOST_ROWS).filter_map(|it| Timetable::with_frames(shape, load, [len(it); 2]));
+        all.min_by_key(|it| {
+            let played = it.blocks().iter().filter(|it| !it.is_retry);
+            played.map(|it| it.ns).sum::<u64>()
+        })
+    }
+
+    pub(crate) fn generations(&self) -> Generations {
+        Generations::of_rovers(self.load().rovers)
+    }
+
+    /// The frames of the exchange that hold every rover's row. A generation ends with two sums that are no news.
+    pub(crate) fn frames_of_window(&self) -> usize {
+        let sums = self.load().rovers + 2 * self.generations().count();
+        sums.div_ceil(Exchanged::room(self.format()).max(1))
+    }
+
+    /// That of a `block` of the exchange, this `share` of the way out.
+    pub(crate) fn schedule(&self, block: &Block, share: f64) -> Schedule {
+        let [inward, outward] = FRONT_SLOTS_A_HOP.map(|it| it * self.shape().crossing);
+        Schedule {
+            first: [
+                (inward as f64 * (1.0 - share)) as usize,
+                inward + (outward as f64 * share) as usize,
+            ],
+            slots: (block.slots - inward - outward) * DUE_SHARE.0 / DUE_SHARE.1,
+            generations: self.generations().count(),
+        }
     }
 }

@@ -49,6 +49,11 @@ impl Gather {
         Vec::from_iter(rows.map(|(rover, it)| (rover as u16, self.rows.bytes(it)))).into_iter()
     }
 
+    /// Whether the row of `rover` is from the relay's own cell.
+    pub(super) fn is_own(&self, rover: u16) -> bool {
+        self.rows.get(rover.into()).is_some_and(|it| it.is_own)
+    }
+
     /// Equal asks share a place, so they cost a few rows however many ask. The oldest keeps it.
     pub(super) fn add_ask(&mut self, ask: Ask) {
         let place = self.numbers.rovers + hash(&ask) as usize % ASKS;

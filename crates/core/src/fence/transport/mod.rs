@@ -23,7 +23,6 @@ mod relay;
 mod relay_state;
 mod round;
 mod rover;
-mod sorter;
 mod spread;
 mod station;
 mod voices;

@@ -1,11 +1,14 @@
 //! What a station is in one run. A parked rover plays a relay, which it gives its row.
 
+use alloc::vec::Vec;
+
 use super::announcements::Holding;
 use super::blob_buffer::BlobBuffer;
 use super::relay::Relay;
 use super::rover::Rover;
-use super::spread::{Spread, Text};
+use super::spread::Text;
 use crate::fence::Index;
+use crate::wire::sums::Sums;
 use crate::{Discard, Received};
 
 #[derive(Clone, Hash)]
@@ -90,8 +93,9 @@ impl Player {
         either!(self, it => it.text())
     }
 
-    pub fn spread(&self) -> &Spread {
-        either!(self, it => &it.spread)
+    /// What it has of the window's rows, by generation.
+    pub fn sums(&self) -> Vec<&Sums> {
+        either!(self, it => it.sums().collect())
     }
 
     pub fn is_decided(&self) -> bool {

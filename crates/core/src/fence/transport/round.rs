@@ -9,11 +9,12 @@ use super::batteries;
 use super::member::Member;
 use super::player::Player;
 use super::relay_state::{Preface, RelayState};
-use super::sorter::Sorter;
 use super::spread::Text;
 use super::voices::{Address, Voices};
+use super::{Drafter, Gather, VoterEntry};
 use crate::carrier::Progress;
 use crate::chain::Header;
+use crate::fence::Index;
 use crate::fence::access::Act;
 use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::{Block, Stage, Timetable};
@@ -48,6 +49,19 @@ pub(super) struct Round {
     pub sealed_header: Option<Header>,
     pub report: RunReport,
     pub progress: Progress,
+}
+
+/// The window has none.
+struct NoProposal;
+
+impl Drafter for NoProposal {
+    fn draft(&self, _: &[VoterEntry], _: &Gather) -> Text {
+        unreachable!("the window has no offers")
+    }
+
+    fn is_quorum(&self, _: &[u8], _: &[Index]) -> bool {
+        unreachable!("the window has no decision")
+    }
 }
 
 impl Round {
@@ -220,7 +234,7 @@ impl Round {
                         relay_state.offer(relay);
                     }
                 } else {
-                    relay.begin(&block, &Sorter(self.timetable.load()));
+                    relay.begin(&block, &NoProposal);
                 }
                 self.plan = (!block.stage.opens_cells())
                     .then(|| Plan::of_relay(&relay.plan(&self.voices), &self.fleet));

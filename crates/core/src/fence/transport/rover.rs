@@ -9,12 +9,14 @@ use super::blob_buffer::{BlobBuffer, Lane, Way};
 use super::grant::{COPIES, EVEN_TURNS};
 use super::spread::{self, Text};
 use crate::Discard;
+use crate::basics::IS_SMALL;
 use crate::fence::Index;
 use crate::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
 use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{self, Binding, Block, Layout, Timetable};
 use crate::wire::mix::mix;
+use crate::wire::sums::Sums;
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
 const MISSED_ECHOES: usize = 2;
@@ -54,8 +56,11 @@ pub struct Rover {
     /// Another start under its number: one that an earlier run has admitted near it, and one that this has.
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
-    pub(super) spread: spread::Spread,
+    spread: spread::Spread,
     is_decided: bool,
+    /// What it has of the window's rows, by generation, and whether relays have said that they will retry those.
+    sums: Vec<Sums>,
+    is_roused: bool,
 }
 
 /// One start of a listener that invited the rover to enter.
@@ -118,6 +123,8 @@ impl Rover {
             heard_clone: None,
             spread: spread::Spread::default(),
             is_decided: false,
+            sums: Vec::new(),
+            is_roused: false,
             layout,
             timetable,
         }
@@ -153,7 +160,8 @@ impl Rover {
                     self.turns(it, salt)
                 });
             }
-            Invitations | Echoes => true,
+            Invitations | Echoes | Rousing => true,
+            Exchange => !block.is_retry || self.is_roused,
             Spread => self.spread.proposal().is_none(),
             Decision => self.spread.proposal().is_some(),
             Delivery => self.awaits_delivery,
@@ -310,7 +318,7 @@ impl Rover {
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Invitations | Echoes | Reports | Watch | Absences
             | RetryRequests | Summons | Gather | Pool | Offers | Locks | Launch | Spread
-            | VoterEntries | Count | Decision | Delivery | Beacon => None,
+            | VoterEntries | Count | Decision | Delivery | Beacon | Exchange | Rousing => None,
         }
     }
 
@@ -334,6 +342,15 @@ impl Rover {
             Echoes => self.hear_echo(from, sign, frame.parse()?)?,
             Spread => self.spread.overhear(frame.parse()?)?,
             Decision => self.is_decided = true,
+            Rousing => self.is_roused = true,
+            // A small station sleeps through the window.
+            Exchange if IS_SMALL => {}
+            Exchange => {
+                (self.sums).resize_with(self.timetable.generations().count(), Sums::default);
+                for (stock, sum) in frame.parse::<frames::Exchanged>()?.sums {
+                    self.sums[stock.generation].add(&sum);
+                }
+            }
             Delivery => {
                 let frames::Delivery { blob, .. } = frame.parse()?;
                 self.blob_buffer.hear(blob, None, true);
@@ -414,6 +431,10 @@ impl Rover {
     /// The proposal or the report, once it is whole.
     pub fn text(&self) -> Option<&Text> {
         self.spread.text()
+    }
+
+    pub(super) fn sums(&self) -> impl Iterator<Item = &Sums> {
+        self.sums.iter()
     }
 
     /// Call it once its text has been read.

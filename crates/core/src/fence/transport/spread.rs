@@ -140,13 +140,6 @@ impl Spread {
         }
     }
 
-    /// A proposal that is known to have `len` bytes, with zeros for those that have not arrived.
-    pub fn proposal_so_far(&self, len: usize) -> Option<Vec<u8>> {
-        let head = postcard::to_allocvec(&(0_u8, len)).ok()?.len();
-        let parts = || Some(self.blob.value_so_far().get(head..head + len)?.to_vec());
-        self.proposal().map(<[u8]>::to_vec).or_else(parts)
-    }
-
     pub fn proposal(&self) -> Option<&[u8]> {
         match &self.text {
             Some(Text::Proposal(bytes)) => Some(bytes),

@@ -8,11 +8,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::crypto::keys::Key;
-use crate::crypto::seal::{Cipher, fill};
+use crate::crypto::seal::fill;
 use crate::crypto::stack::erasing_stack;
+use crate::crypto::window::WindowCipher;
 use crate::fence::Index;
 use crate::fence::access::{CellDraws, KeyedStream, StreamOwner};
 use crate::fence::timetable::{Block, CYCLE, Law, Layout, Round, Stage};
+use crate::wire::sums::Generations;
 use crate::{Draws, Fleet, Keys, Received, Seal, Slot, Square};
 
 #[derive(Clone)]
@@ -73,7 +75,7 @@ impl Voices {
     pub fn tune_in(&mut self, stage: Stage, mut listeners: impl Iterator<Item = Index>) {
         let layout = self.layout.clone();
         let (fence, square) = (layout.fence(), |it| Square::of(layout.fence(), it));
-        match (stage == Stage::Delivery).then(|| listeners.next()) {
+        match matches!(stage, Stage::Delivery | Stage::Exchange).then(|| listeners.next()) {
             None => self.add(listeners.map(square)),
             Some(Some(near)) => self.add(Square::around(fence, near)),
             Some(None) => {
@@ -128,8 +130,8 @@ impl Voices {
     }
 
     /// Seals the rows of this run's window. None at a relay.
-    pub fn rovers_cipher(&self) -> Option<Cipher> {
-        erasing_stack(|| Some(Cipher::new(&self.keys.window_key()?)))
+    pub fn rovers_cipher(&self, generations: Generations) -> Option<WindowCipher> {
+        erasing_stack(|| Some(WindowCipher::new(&self.keys.window_key()?, generations)))
     }
 
     pub fn fill(&self, position: [u64; 3], frame: &mut [u8]) {

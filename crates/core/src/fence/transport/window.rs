@@ -1,10 +1,11 @@
-//! The window for reports at one station. It is a second [`Round`], whose rows the root only puts in order.
+//! The window for reports at one station. It is a second [`Round`], whose rows the relays exchange.
 //!
 //! Every row is sealed under a key that relays lack, and has one length. A rover sends one whether or not its driver
 //! has given it any, and every row goes to every station. So no relay can tell a report from base camp's answers, or
 //! where either is read.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::player::Player;
 use super::round::Round;
@@ -47,16 +48,17 @@ impl Window {
     fn hand_in(&mut self, offer: Option<&Offer>, seed: u64) -> Option<()> {
         let number = self.number.take().filter(|_| self.round.may_enter)?;
         let (voices, mut row) = (&self.round.voices, vec![0; self.row_len()]);
+        let cipher = voices.rovers_cipher(self.timetable.generations())?;
         // One that was made in another epoch may not fit.
         self.offer = offer
             .filter(|it| it.row.len() + TAG_LEN == row.len())
             .cloned();
         match &self.offer {
-            Some(offer) => {
-                row[..offer.row.len()].copy_from_slice(&offer.row);
-                voices.rovers_cipher()?.seal(0, &mut row);
+            Some(offer) => row = cipher.seal(number, &offer.row),
+            None => {
+                voices.fill([Slot::MAX, number.into(), seed], &mut row);
+                cipher.label(number, &mut row);
             }
-            None => voices.fill([Slot::MAX, number.into(), seed], &mut row),
         }
         match &mut self.round.player {
             Player::Relay(it) => it.enter(number, &row, None),
@@ -71,15 +73,13 @@ impl Window {
 
     /// What a rover that made an offer has heard.
     pub fn end(mut self, epoch: u32) -> Option<Heard> {
-        let (offer, cipher) = (self.offer.take()?, self.round.voices.rovers_cipher()?);
-        // A rover seldom hears all of a long text, and each row has its own tag.
-        let (spread, len) = (
-            self.round.player.spread(),
-            self.timetable.load().window_len(),
-        );
-        let text = spread.proposal_so_far(len).unwrap_or_default();
-        let open = |row: &[u8]| cipher.open(0, &mut row.to_vec()).map(<[u8]>::to_vec);
-        let rows = text.chunks_exact(self.row_len()).filter_map(open);
-        Some(Heard::new((epoch, self.round.report.run), offer, rows))
+        let offer = self.offer.take()?;
+        let cipher = (self.round.voices).rovers_cipher(self.timetable.generations())?;
+        let generations = self.round.player.sums().into_iter().enumerate();
+        let mut rows = Vec::from_iter(generations.flat_map(|(nth, sums)| cipher.open(nth, sums)));
+        // The order of their bytes says nothing of whose they are.
+        rows.sort_unstable();
+        let run = self.round.report.run;
+        Some(Heard::new((epoch, run), offer, rows.into_iter()))
     }
 }

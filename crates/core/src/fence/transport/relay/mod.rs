@@ -10,6 +10,7 @@
 //! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The rovers' entries, and the blobs |
 //! | `acceptor` | The offers and the locks | The text to launch |
 //! | `spread` | The launch and the spread | The proposal |
+//! | `exchange` | The exchange, in the window | Every rover's row, and whether that needs a retry |
 //! | `tally` | The voters' entries, and the count | Who has entered, and who has voted |
 //!
 //! The invariants, each asserted where it could break:
@@ -27,6 +28,7 @@
 mod acceptor;
 mod cell;
 mod context;
+mod exchange;
 mod gathering;
 mod hearsay;
 mod naming;
@@ -61,6 +63,7 @@ use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{self, Binding, Block, Layout, Timetable};
 use crate::fence::{Index, LinkEstimates, Step};
 use crate::wire::bits::Malformed;
+use crate::wire::sums::Sums;
 use crate::{Discard, Place, Received, Run};
 
 /// A listener or a guard.
@@ -79,6 +82,7 @@ pub struct Relay {
     marked_announcement: Option<u16>,
     cell: Cell,
     gathering: Gathering,
+    exchange: exchange::Exchange,
     acceptor: Option<Acceptor>,
     pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
@@ -163,6 +167,7 @@ impl Relay {
             marked_announcement: None,
             cell: Cell::new(&context),
             gathering: Gathering::new(&context),
+            exchange: exchange::Exchange::default(),
             acceptor: None,
             spread: spread::Spread::default(),
             entry: None,
@@ -202,7 +207,9 @@ impl Relay {
         let timetable = &context.timetable;
         let follows_absences = timetable.blocks()[block.index - 1].stage == Absences;
         let is_played = !block.is_retry || self.retry == Retry::Asked;
-        if is_played && (follows_absences || matches!(block.stage, Naming | VoterEntries | Gather))
+        if is_played
+            && (follows_absences
+                || matches!(block.stage, Naming | VoterEntries | Gather | Exchange))
         {
             let list = self.naming.best().filter(|_| block.stage != Naming);
             let acceptors = list.map(|it| it.stations(context)).unwrap_or_default();
@@ -233,7 +240,7 @@ impl Relay {
             Echoes => self.cell.begin_echoes(context, block),
             Watch if timetable.begins_watch(block) => {
                 self.hearsay.begin_watch(context.station, block.is_retry);
-                if block.index > timetable.last(Spread) {
+                if timetable.follows_spread(block) {
                     self.retry = Retry::Unasked;
                 }
             }
@@ -246,6 +253,8 @@ impl Relay {
                         .for_each(|it| self.scheduler.roll_call_mut().hear_down(it));
                 }
             }
+            // The window's second block only takes the requests of its first outward.
+            RetryRequests if is_again && timetable.load().is_window => {}
             RetryRequests => {
                 let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
                 self.last_list.take_if(|_| is_again);
@@ -255,6 +264,7 @@ impl Relay {
                     true => self.spread.is_short(has_rovers),
                 });
                 self.retry = Retry::Unasked;
+                self.retry.ask_if(self.exchange.has_been_slow(context));
                 (self.retry).ask_if(is_flood || lacks || self.scheduler.is_beside_a_gap());
             }
             Summons => {
@@ -301,6 +311,10 @@ impl Relay {
             }
             Spread if is_again => self.spread.recall(),
             Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
+            Exchange if is_played => {
+                let down = self.scheduler.roll_call().down();
+                (self.exchange).begin(context, block, self.gathering.rows(), &down);
+            }
             Delivery => self.gathering.blobs.delivers_urgent = self.spread.text().is_none(),
             Decision => {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
@@ -308,7 +322,7 @@ impl Relay {
             }
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Contest | Reports | Blobs | Gather | Pool | Offers | Locks
-            | Count | Beacon => {}
+            | Count | Beacon | Exchange | Rousing => {}
         }
         self.scheduler.retries = self.plays_retry();
     }
@@ -431,6 +445,8 @@ impl Relay {
             Count => out.emit::<frames::Count>(&self.votes.frame(route, offset)?),
             Decision => out.emit(&self.is_decided.then_some(frames::Decision)?),
             Delivery => out.emit(&self.gathering.delivery(route, offset)?),
+            Exchange => out.emit(&self.exchange.frame(route, offset)),
+            Rousing => out.emit(&frames::Rousing),
             // Its calls are filler, and the beacon has frames of its own.
             Gossip | Silence | Contest | Blobs | Beacon => None,
         }
@@ -452,11 +468,12 @@ impl Relay {
             Reports | Gather | Pool => self.gathering.note_sent(route, offset),
             Spread => self.spread.note_sent(offset, route.draw(offset)),
             VoterEntries => self.entries.note_sent(route, offset),
+            Exchange => self.exchange.note_sent(route, offset),
             Count => self.votes.note_sent(route, offset),
             Delivery => self.gathering.note_delivered(route, offset),
             Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
             | Acknowledgements | Invitations | Contest | Blobs | Watch | Absences
-            | RetryRequests | Summons | Offers | Locks | Launch | Decision | Beacon => {}
+            | RetryRequests | Summons | Offers | Locks | Launch | Decision | Beacon | Rousing => {}
         }
     }
 
@@ -587,6 +604,8 @@ impl Relay {
             Count => self.votes.hear(route, frame.parse::<frames::Count>()?),
             Decision => self.is_decided = true,
             Delivery => self.gathering.hear_delivery(route, frame.parse()?),
+            Exchange => (self.exchange).hear(route, station?, offset, &frame.parse()?),
+            Rousing => {}
             Gossip | Silence | Invitations | Echoes | Beacon => return Err(Discard::Unexpected),
         }
         Ok(())
@@ -683,6 +702,10 @@ impl Relay {
     /// The rovers' entries that it has heard of.
     pub fn rows(&self) -> &gather::Gather {
         self.gathering.rows()
+    }
+
+    pub(super) fn sums(&self) -> impl Iterator<Item = &Sums> {
+        self.exchange.sums()
     }
 
     /// The voters'.
