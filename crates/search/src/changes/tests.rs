@@ -241,3 +241,19 @@ fn a_change_that_only_one_relay_knows_to_be_committed_outlasts_a_theft_that_come
     );
     assert_eq!(world.faults, [""; 0]);
 }
+
+#[test]
+fn a_vote_that_is_forced_via_any_station_of_a_remnant_commits_in_the_third_run() {
+    let setup = meshes::fenced(6, 0, 1_600.0, 1);
+    let fixed = Vec::from_iter(setup.fleet.link().voters());
+    let (left, gone) = fixed.split_at(fixed.len() / 2);
+    for &via in left {
+        let mut world = World::new(&setup, false);
+        world.play_period(|_| {});
+        (gone.iter()).for_each(|&id| world.stations[usize::from(id)].host.crash());
+        (0..2).for_each(|_| world.play_period(|_| {}));
+        hand_over(&mut world, via, Change::Force(gone[0]), 0, true);
+        (0..3).for_each(|_| world.play_period(|_| {}));
+        assert_eq!(last_commit(&world, via).epoch, 1, "via {via}");
+    }
+}
