@@ -18,4 +18,4 @@
 
 **Cost.** A relay checks each signature twice.
 
-**Test.** `relays_in_the_middle_whose_cards_are_gone_do_not_foretell_a_theft` compares the taps of twins.
+**Test.** `a_root_whose_card_is_gone_does_not_foretell_a_theft` compares the taps of twins. With the root's syncs held up by `strace` on the real clock, the run before the theft's first had 34 unusual frames, and now has none.

@@ -137,17 +137,23 @@ fn twins_have_one_fence_one_class_and_one_tap_through_every_change() {
 }
 
 #[test]
-fn relays_in_the_middle_whose_cards_are_gone_do_not_foretell_a_theft() {
+fn a_root_whose_card_is_gone_does_not_foretell_a_theft() {
     let taps = |is_stolen: bool| {
         let mut fleet = provisioned(|it| {
-            it.posts = Post::numbered(dense_posts(it).iter().step_by(5).map(|it| it.place));
+            // Only a post at the edge of its reach can tell one proposer from its neighbour.
+            let places = (0..200).map(|nth| {
+                let (metres, (y, x)) = (1_000.0 + 6.0 * f64::from(nth), f64::from(nth).sin_cos());
+                let (x_m, y_m) = (325.0 + metres * x, metres * y);
+                quiet_mesh_core::Place { x_m, y_m }
+            });
+            it.posts = Post::numbered(Vec::from_iter(places));
         });
         fleet.count_each();
-        // The root is among them.
-        let middle = ROVERS.midpoint(fleet.stations.len());
-        for relay in middle - 1..=middle + 1 {
-            fleet.erase(&format!("fleet/station-{relay}/identity"));
-        }
+        let played = fleet.roster("fleet").fleet(&Default::default()).unwrap();
+        let layout = played.fence().unwrap();
+        let stations = (0..).zip(&layout.fence().stations);
+        let root = stations.min_by_key(|it| layout.rank(it.0)).unwrap().1.id;
+        fleet.erase(&format!("fleet/station-{root}/identity"));
         fleet.play_through(1);
         if is_stolen {
             assert_eq!(fleet.change("stolen fleet 7")["first_run"], 4);
