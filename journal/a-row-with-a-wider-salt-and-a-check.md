@@ -28,7 +28,7 @@ A first proposal that lacked room used to cut its salts, to as few as 7 bits. Th
 | A flag in each row | Displaced rows and handed snapshots would each need it too |
 | **Cycle walking** | A full row is enciphered until its last bytes are not all zeros, where an old row has only zeros. So each block says which kind it is, wherever it lies |
 
-A thief can cut the check off a row of an earlier run. It could as well erase that row, or put an older one back, which no check bits show. Rows of the run itself must have their check.
+A thief can cut the check off a row of an earlier run. It could as well erase that row, or put an older one back, which no check bits show. Rows of the run itself must have their check, and [so must all](bugs/a-row-opened-with-its-check-cut-off.md) in a season that this release has begun.
 
 What should a rover do with a row that fails? Opening it as 0 gives a wrong `season_sum`. Refusing for good would let a thief stop the fleet after it is shut out. So a proposal with such a row gives no result until the rover writes it again or the season ends.
 

@@ -48,6 +48,7 @@ pub(crate) struct Papers {
     timetable: Vec<u8>,
     reports: usize,
     rests: Vec<quiet_mesh_core::Rest>,
+    has_checked_rows: bool,
 }
 
 /// Makes a blank flash that of a rover which has never run.
@@ -63,6 +64,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
         announcement: outfit.announcement,
         rest: outfit.rest,
         rests: outfit.rests,
+        has_checked_rows: outfit.has_checked_rows,
     };
     let held = vec![papers.save(&store, Some(outfit.keys), outfit.recipient)?];
     papers.fleet(outfit.id, catalog)?;
@@ -108,6 +110,7 @@ impl Papers {
         let fleet = it
             .fleet(algorithm?, Some(layout.into()))?
             .with_table_history(self.table_history)
+            .with_checked_rows(self.has_checked_rows)
             .resting(self.rest, &self.rests);
         let roams = fleet.is_rover(id) && fleet.index_of(id).is_none();
         Ok(roams.then_some(fleet).ok_or(ONLY)?)
@@ -118,8 +121,8 @@ impl Held {
     pub fn papers(&self, store: &FlashStore<impl Nor>) -> Result<Papers, Error> {
         let bytes = store.read((PAPERS, self.link.number.into()))?;
         let mut bytes = bytes.ok_or("an epoch is lost")?;
-        bytes.reserve_exact(8);
-        bytes.extend([0; 8]);
+        bytes.reserve_exact(16);
+        bytes.extend([0; 16]);
         let mut papers: Papers = postcard::from_bytes(&bytes)?;
         // Earlier releases stated no period, but kept it in the link.
         let period = Stated::period(self.link.start.period_ns / 1_000_000_000);
@@ -181,6 +184,7 @@ impl Identity {
             announcement,
             rest: trailer.rest,
             rests: trailer.rests,
+            has_checked_rows: trailer.has_checked_rows,
             table_history: trailer.table_history,
             timetable: trailer.timetable,
             reports: trailer.reports,

@@ -61,3 +61,28 @@ fn the_relays_table_and_a_receipt_of_0_15_0_hold_after_the_upgrade() {
     fleet.play_through(run + 1);
     assert_eq!(fleet.result(0, run + 1)["sum"], 1_255);
 }
+
+/// Rover 7 stays off, so the relays keep its row as that release sealed it.
+#[test]
+fn a_row_with_no_check_opens_until_its_season_is_over() {
+    let needs_checks = |fleet: &Fleet, out| {
+        serde_json::to_value(fleet.roster(out)).unwrap()["has_checked_rows"] == true
+    };
+    assert!(needs_checks(&Fleet::fenced(&["census"]), "fleet"));
+    for (options, season_sum) in [("", 1_255), ("--new-season", 0)] {
+        let mut fleet = Fleet::unpacked("rows-of-0.15.0");
+        fleet.start_channel("virtual");
+        let on = Vec::from_iter((0..fleet.scenario().stations.len()).filter(|&id| id != 7));
+        for &id in &on {
+            fleet.run(&format!("bind fleet/station-{id} --moved"));
+            fleet.switch_on(id);
+        }
+        on.iter().for_each(|&id| fleet.await_epoch(id, 0));
+        fleet.play(4..=4);
+        fleet.announce(12, options);
+        assert_eq!(needs_checks(&fleet, "next"), season_sum == 0);
+        fleet.play(5..=13);
+        assert_eq!(fleet.status(0)["epoch"], 1);
+        assert_eq!(fleet.result(0, 13)["season_sum"], season_sum);
+    }
+}

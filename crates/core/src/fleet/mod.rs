@@ -48,6 +48,7 @@ pub struct Fleet {
     needs: Needs,
     may_drop_fields: bool,
     history: Arc<table_history::TableHistory>,
+    pub(crate) has_checked_rows: bool,
     /// At least 1.
     rest: u8,
     /// Its rests so far, as far as the operator could know them.
@@ -188,6 +189,7 @@ impl Fleet {
             fields,
             may_drop_fields: false,
             history: Arc::default(),
+            has_checked_rows: false,
             rest: 1,
             signed_numbering: Numbering::default(),
             commons: None,

@@ -92,6 +92,15 @@ impl Fleet {
         })
     }
 
+    /// Says whether every row of its season was sealed with a check, so that one with none has had it cut off.
+    /// Only the signed epoch can tell: all else that dates a row comes from the relays.
+    pub fn with_checked_rows(self: Arc<Self>, has_checked_rows: bool) -> Arc<Self> {
+        Arc::new(Fleet {
+            has_checked_rows,
+            ..Arc::unwrap_or_clone(self)
+        })
+    }
+
     /// What it owes to the sealed rows of earlier epochs.
     pub fn table_history(&self) -> &TableHistory {
         &self.history

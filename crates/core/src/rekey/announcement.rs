@@ -47,6 +47,8 @@ pub struct Trailer {
     pub salts: Salts,
     /// When the fleet has rested, as far as the operator could bound that.
     pub rests: Vec<Rest>,
+    /// See [`Fleet::with_checked_rows`](crate::Fleet::with_checked_rows).
+    pub has_checked_rows: bool,
 }
 
 /// An announced epoch's places and keys.
@@ -87,6 +89,7 @@ pub struct Outfit {
     pub rest: u8,
     pub rests: Vec<Rest>,
     pub table_history: TableHistory,
+    pub has_checked_rows: bool,
     /// Whether the epoch was only a command when this was made.
     pub is_awaited: bool,
 }

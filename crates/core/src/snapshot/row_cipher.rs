@@ -48,6 +48,7 @@ struct Sealing {
     key: RowKey,
     layout: RowLayout,
     size: RowSize,
+    needs_check: bool,
     /// A bit for each of those that is a tally.
     tallies: u16,
     /// The place of each of the layout's fields among the fleet's present ones.
@@ -319,7 +320,10 @@ impl RowCipher {
                     return None;
                 }
                 let is_closed = row.name.run < sealed.season_from();
-                let values = sealing.open_values(tweak, row.values);
+                let values = match is_closed {
+                    true => sealing.open_any_values(tweak, row.values),
+                    false => sealing.open_values(tweak, row.values),
+                };
                 is_whole &= values.is_some();
                 (row.values, row.makeup) = values.or(is_closed.then(Plain::default))?;
                 row.claim_salt = snapshot.row(self.id_of(alias)).claim_salt;
@@ -483,6 +487,7 @@ impl Sealing {
             key,
             layout,
             size: fleet.row_size(),
+            needs_check: fleet.has_checked_rows,
             tallies: tallies(fleet.fields()).map(|it| 1 << it).sum(),
             places,
         }
@@ -533,8 +538,14 @@ impl Sealing {
         self.block_in(words).len() < self.size.sealed_len(self.layout.len)
     }
 
-    /// None if they fail their check.
+    /// None if they fail their check, or lack one that every row of this season has.
     fn open_values(&self, tweak: Tweak, words: Values) -> Option<Plain> {
+        let is_cut = self.needs_check && self.lacks_due_check(words);
+        self.open_any_values(tweak, words).filter(|_| !is_cut)
+    }
+
+    /// The same for a row of any season.
+    fn open_any_values(&self, tweak: Tweak, words: Values) -> Option<Plain> {
         let len = self.layout.len;
         let block = walk(self.block_in(words), len, |it| {
             self.key.decipher(&tweak, it)

@@ -811,15 +811,24 @@ fn a_row_that_a_relay_has_garbled_does_not_open() {
     assert!(!opens(1, &|it| it[1] &= 0xff), "its check is cut off");
 }
 
-/// It then passes for a row of release 0.15.0.
+/// In a season that an earlier release began, it passes for a row of that.
 #[test]
-#[should_panic(expected = "it opens")]
-fn known_issue_an_absent_rover_s_row_whose_check_is_cut_off_does_not_open() {
+fn an_absent_rover_s_row_whose_check_is_cut_off_does_not_open() {
+    assert_eq!(
+        [true, false].map(opens_with_its_check_cut_off),
+        [false, true]
+    );
+}
+
+fn opens_with_its_check_cut_off(has_checked_rows: bool) -> bool {
     let table = &mut Table::new(4, &["census"], 0);
+    let fleet = table.fleet.clone().with_checked_rows(has_checked_rows);
+    table.row_cipher = RowCipher::new(&fleet, &Keys::new(&SECRET, 0)).unwrap();
     table.play(|_| true);
     let (bytes, alias) = (table.draft(|id| id != 0).0, table.row_cipher.alias(0));
+    assert!(table.row_cipher.open_proposal(&bytes).is_some());
     let bytes = altered(table, &bytes, alias, |it| it[1] &= 0xff);
-    assert!(table.row_cipher.open_proposal(&bytes).is_none(), "it opens");
+    table.row_cipher.open_proposal(&bytes).is_some()
 }
 
 #[test]

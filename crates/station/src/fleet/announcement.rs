@@ -130,6 +130,7 @@ impl Roster {
             ledger: self.ledger.to_bytes(),
             is_theft: self.is_theft,
             table_history: self.table_history.clone(),
+            has_checked_rows: self.has_checked_rows,
             timetable: Stated::to_bytes(self.class.stated),
             is_forced: self.is_forced,
             reports: self.class.reports,
@@ -161,6 +162,7 @@ impl Roster {
             ledger: Ledger::from_bytes(&trailer.ledger),
             is_theft: trailer.is_theft,
             table_history: trailer.table_history,
+            has_checked_rows: trailer.has_checked_rows,
             is_forced: trailer.is_forced,
             camp: trailer.camp,
             last_run: trailer.last_run,
@@ -223,6 +225,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (8, "ef06552b882063c9"));
+        assert_eq!((LAYOUT, &digest[..16]), (8, "d035bcfdba1086d1"));
     }
 }

@@ -104,6 +104,7 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         rest: identity.card.roster.rest,
         rests: identity.card.roster.rests(),
         table_history: identity.card.roster.table_history.clone(),
+        has_checked_rows: identity.card.roster.has_checked_rows,
         is_awaited: identity.is_awaited(),
     };
     Ok((outfit, identity.radio_fleet()))

@@ -186,6 +186,7 @@ impl Draft {
         let key_id = identity::id_of(&secret);
         let mut roster = roster.clone();
         roster.class.state();
+        roster.note_checks(None);
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.has_ratchet, roster.camp) = (true, operator.camp_for(&roster.class));
@@ -221,6 +222,7 @@ impl Draft {
             .or(parent.rovers_keys.as_ref().map(ParentsKey::Rover));
         history.follow(&last.table_history, links.each_ref(), (old, new));
         self.keys = self.keys.clone().with_row_key(new, history);
+        self.roster.note_checks(Some(last));
     }
 
     fn write(

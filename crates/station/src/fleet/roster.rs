@@ -8,8 +8,9 @@ use quiet_mesh_core::change::{Ancestors, Pending, Standing, Successor};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Rest, Role, Run, RunTimes,
-    Salts, Serial, Site, StationId, TableHistory, Terrain, Timing, find_station, serial_of,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Rest, Role, RowSize, Run,
+    RunTimes, Salts, Serial, Site, StationId, TableHistory, Terrain, Timing, find_station,
+    serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,9 @@ pub struct Roster {
     /// What rovers need to open the rows that earlier epochs have sealed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) table_history: TableHistory,
+    /// Whether every row of its season was sealed with a check.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) has_checked_rows: bool,
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
@@ -147,6 +151,7 @@ impl Roster {
             renamed: BTreeMap::new(),
             ledger: Ledger::default(),
             table_history: TableHistory::default(),
+            has_checked_rows: false,
             issued_ms: 0,
             ancestors: Ancestors::default(),
             rest: 0,
@@ -265,7 +270,19 @@ impl Roster {
         let fleet = (self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?;
         Ok(fleet
             .with_table_history(self.table_history.clone())
+            .with_checked_rows(self.has_checked_rows)
             .resting(self.rest, &self.rests()))
+    }
+
+    /// Works out [`Self::has_checked_rows`], once its timetable is stated. Rows with none may stay from an earlier
+    /// release, or from a period that had no time for one, until their season ends.
+    pub(super) fn note_checks(&mut self, parent: Option<&Roster>) {
+        let has_no_old_rows = parent.map_or(self.epoch == 0, |it| {
+            self.season > it.season || self.season == it.season && it.has_checked_rows
+        });
+        let fence = self.class.choices().fence;
+        self.has_checked_rows =
+            has_no_old_rows && fence.is_none_or(|it| it.row_size == RowSize::Full);
     }
 
     /// When the fleet has rested, as far as the operator could bound that. Up to 0.15.0 none was noted.
