@@ -84,7 +84,7 @@ The new seeds run from 7,000,000. We had planned 20,000, and had time for these.
 
 - **Seed 7005403** (`--epochs --own-entries`) undid a run. A rover was wiped and started, and then got a backup of its store, which had the only copy of the last commit. It ignored that snapshot, since its new log knew of none. It now loads any snapshot that its store has, and the seed passes. Test: `a_backup_that_is_put_back_beside_a_new_log_hands_in_its_run`.
 - **Seed 7002653** is the search's fault. It wiped every holder of a run that had been saved and not yet told, which the promises do not allow for. A backup told of that run later. The search now reads the marks, and keeps a holder of any run that a quorum has marked.
-- **Seed 7003097** (`--epochs --own-entries`), and one more of its 500, left a delivery's fate `unknown`. The first one's rover had lost its store six times. They have not been traced.
+- **Seed 7003097** (`--epochs --own-entries`), and one more of its 500, left a delivery's fate `unknown`. The first one's rover had lost its store six times. [The first is mended](bugs/a-true-date-passed-for-a-wrong-clock-s.md).
 
 The judge of progress now excuses one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. Release 0.15.0 owed that run, so this is a known issue: `known_issue_a_fence_that_has_lost_every_store_…`.
 

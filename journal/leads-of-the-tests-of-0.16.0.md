@@ -28,8 +28,7 @@ None of these has a case. Each needs playing before it is believed.
 | Changes | Stealing a parked rover that bridges the fence may split it. After a second `force`, rovers saw no commit for 35 runs, perhaps as none was served |
 | Commands | Two copies that hand over through one station twice got "No such file or directory". A damaged `announcement` blocks a theft, and the error names no file. A theft that was listed by mistake has no documented undo |
 | Hiding | A bare quorum with one lost store may tie a change's start to the rovers. Relays that lag behind a rival may move the root audibly. Two announcers in one cell were not played |
-| Voters | A mark names no fleet or station. A bare `bind` in a script exits 0 and costs the vote. Two seeds of `search --disks` with no fence ended `unknown`, untraced |
-| Inputs | At a season's end, a void total's correction once took from an addition that was carried over. Rows with over 440 bits of values may have no makeup. A copy of a counted correction was once told `superseded` after a lost log. Seed 334 of the model of a tally gave a false `lost`, and was not played again after a partial mend |
+| Voters | A mark names no fleet or station. A bare `bind` in a script exits 0 and costs the vote. |
 | Base camp | After a backup, a rover under load gave no answer for 10 s, since it erases records on the API's thread. One load gave a rover's records out of order after it and its gateway had lost their disks. A restore takes over another gateway's note of its last backup |
 | Rests | A resting fleet's rover learns only about one missed result a run. The ages in claims are still numbers |
 | The firmware | Among 800, with short keys, it missed 5 runs of 14 on 0.15.0. An order to it is told `delivered`, though it has no inbox |

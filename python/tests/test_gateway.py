@@ -414,8 +414,8 @@ def test_a_gateway_with_many_open_orders_hears_of_a_withdrawal_before_the_next_r
     camp.broker().gateway()
     camp.logged("gateway", "the broker is connected")
     base = camp.subscribe()
-    for key in range(100):
-        base.send("order", json.dumps({"key": f"o{key}", "to": 1 + key % 3, "text": "stop"}))
+    for nth in range(100):
+        base.send("order", json.dumps({"key": f"o{nth}", "to": 1 + nth % 3, "text": "stop"}))
     base.wait(FATE, key="o99", fate="waiting")
     for key in ("o40", "o70"):
         camp.run(f"order fleet/station-0 --withdraw --key {key}")

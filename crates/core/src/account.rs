@@ -26,7 +26,7 @@ use crate::storage::store::{encode, load};
 use crate::storage::voter::Voter;
 use crate::wire::mix::mix;
 use crate::{
-    Decision, Fleet, Order, OrderRefusal, Outcome, Record, RowSize, Run, Sending, StationId, Store,
+    Decision, Fleet, Order, OrderRefusal, Outcome, Record, Run, Sending, StationId, Store,
     StoreError, Time,
 };
 
@@ -531,7 +531,7 @@ impl Account {
             run,
             row,
             has_makeup: !row.name.salt.is_narrow()
-                && (self.fleet.fence().is_none() || self.fleet.row_size() == RowSize::Full),
+                && (self.fleet.fence().is_none() || self.fleet.has_tails()),
             after: proposal.after(),
             claim: proposal.claim(self.id),
             season: self.snapshot.season(),

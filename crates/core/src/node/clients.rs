@@ -92,7 +92,7 @@ impl Node {
                     saver.keeper.log.note_loss(Some(trace));
                     saver.step(Step::Recall(keys.into()));
                 }
-                None => saver.keeper.log.note_loss(None),
+                None => saver.keeper.log.note_loss(Some(trace.without_list())),
             },
             trace => listed = list.and(trace).and_then(|it| it.written),
         }

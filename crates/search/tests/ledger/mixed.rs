@@ -35,6 +35,8 @@ enum End {
 struct Errand {
     delivery: Delivery,
     is_refused: bool,
+    /// The run that was next when it was last called lost.
+    lost_before: Option<usize>,
 }
 
 #[derive(Default)]
@@ -57,6 +59,10 @@ struct Play {
     seasons: Vec<u32>,
     /// Whether the writer takes a refusal's revision, but not its tally.
     is_careless: bool,
+    /// The last run's.
+    sum: u32,
+    /// The keys of which a late copy was taken as new. One sending of those may be lost, and another counted.
+    copied: Vec<String>,
 }
 
 fn value_of(nth: usize) -> u32 {
@@ -69,6 +75,7 @@ impl Errand {
         Errand {
             delivery: Delivery::new(submission).vouched_for(),
             is_refused: false,
+            lost_before: None,
         }
     }
 
@@ -86,6 +93,9 @@ impl Errand {
             return None;
         } else if let Some(receipt) = delivery.receipt() {
             delivery.tracked(fleet.ask(receipt, Some(delivery.key())));
+            if let Some(Fate::Lost { .. }) = delivery.fate() {
+                self.lost_before = Some(fleet.next_run() as usize);
+            }
             return None;
         }
         let (node, run) = (&fleet.0[X].node, fleet.next_run());
@@ -178,12 +188,32 @@ impl Play {
     /// Plays a run, and holds its sum against all that the senders have been told.
     fn play_run(&mut self) -> Result<(), End> {
         let sum = self.fleet.play(1) as u32;
+        let lost = self.judge_losses();
         self.seasons.push(self.season());
-        self.judge(sum)
-            .map_err(|wrong| match self.has_carried_corrections(sum) {
-                true => End::Carried,
-                false => End::Wrong(wrong),
+        self.sum = sum;
+        (lost.and(self.judge(sum))).map_err(|wrong| match self.has_carried_corrections(sum) {
+            true => End::Carried,
+            false => End::Wrong(wrong),
+        })
+    }
+
+    /// Nothing that is called lost may be in the last run's sum.
+    fn judge_losses(&self) -> Result<(), String> {
+        let is_lost = |it: &Option<Errand>| {
+            it.as_ref().is_some_and(|it| {
+                it.lost_before == Some(self.seasons.len())
+                    && !self.copied.iter().any(|key| key == it.delivery.key())
             })
+        };
+        let amounts = self.amounts.iter().enumerate();
+        for (nth, it) in amounts.filter(|it| Some(&it.1.season) == self.seasons.last()) {
+            let is_in_sum = self.sum & value_of(nth) != 0;
+            let is_corrected = it.addition.is_some() && !is_in_sum;
+            if is_lost(&it.addition) && is_in_sum || is_lost(&it.correction) && is_corrected {
+                return Err(format!("{:#x} has what was lost of amount {nth}", self.sum));
+            }
+        }
+        Ok(())
     }
 
     /// Whether `sum` is right but for corrections of an earlier season, which additions of that season cover.
@@ -251,7 +281,9 @@ impl Play {
             if let Some(key) = copy.key.clone().filter(|_| rng.random()) {
                 copy = Input::new("tally", copy.change).key(key);
             }
-            _ = self.fleet.offer_as_it_is(copy);
+            let key = copy.key.clone();
+            let is_taken = self.fleet.offer_as_it_is(copy).is_ok_and(|it| !it.repeat);
+            self.copied.extend(key.filter(|_| is_taken));
         }
     }
 }
@@ -266,6 +298,8 @@ fn play(seed: u64, is_careless: bool) -> Result<usize, End> {
         messages: Vec::new(),
         seasons: Vec::new(),
         is_careless,
+        sum: 0,
+        copied: Vec::new(),
     };
     let mut images = vec![it.fleet.0[X].store.clone()];
     for _ in 0..80 {

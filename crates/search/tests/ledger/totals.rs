@@ -361,3 +361,18 @@ fn no_history_of_losses_and_repeats_makes_a_total_count_wrongly() {
         assert_eq!(fate, TotalFate::Counted, "seed {seed}");
     }
 }
+
+#[test]
+fn the_correction_of_a_void_total_takes_nothing_from_an_addition_that_goes_on() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    fleet.add(950);
+    let revision = fleet.0[X].node.revisions()[0];
+    fleet.offer_total(&total_of(0, 2050, revision)).unwrap();
+    let correction = fleet.add(-900);
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    assert_eq!(fleet.play(3), 950);
+    assert!(fleet.is_lost(&correction));
+}

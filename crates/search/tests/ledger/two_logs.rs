@@ -69,3 +69,23 @@ fn a_store_that_is_put_back_beside_a_log_that_was_begun_since_keeps_its_keys() {
         }
     }
 }
+
+#[test]
+fn an_older_log_that_has_the_only_snapshot_keeps_the_date_of_a_later_one_s_input() {
+    let mut fleet = Fleet::new();
+    let older = fleet.0[X].store.clone();
+    fleet.play(1);
+    fleet.cut_off(true);
+    fleet.wipe(Lost);
+    fleet.play(3);
+    let receipt = fleet.add(5);
+    let later = fleet.0[X].store.clone();
+    fleet.lose_store(X, &older, Lost);
+    fleet.put_back(X, &later, Kept);
+    fleet.cut_off(false);
+    assert_eq!(
+        (fleet.play(3), fleet.dropped()),
+        (100, vec![Change::Add(5)])
+    );
+    assert!(fleet.is_lost(&receipt));
+}

@@ -105,3 +105,19 @@ fn a_refused_correction_stays_refused_though_the_tally_grows_and_the_store_is_lo
     fleet.offer(by(-50).key("k")).unwrap();
     assert_eq!(fleet.play(1), 1050);
 }
+
+#[test]
+fn a_copy_of_a_counted_correction_is_not_told_to_be_made_again() {
+    let mut fleet = Fleet::unplayed();
+    fleet
+        .offer_total(&crate::totals::total_of(0, 100, 0))
+        .unwrap();
+    fleet.play(1);
+    let mut correction = by(-30).key("k");
+    correction.date = fleet.0[X].node.resend().unwrap().date.map(Box::new);
+    fleet.offer_as_it_is(correction.clone()).unwrap();
+    assert_eq!(fleet.play(1), 70);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert_eq!(fleet.offer_as_it_is(correction), Err(Refusal::Undated));
+}

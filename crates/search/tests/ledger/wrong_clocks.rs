@@ -216,3 +216,21 @@ fn give_inputs_to_an_image_that_runs_ahead(while_ahead: u32) {
     assert_eq!(fleet.play(3), sum, "an input is dropped");
     assert!(fleet.is_counted(&receipt));
 }
+
+/// Its period may be longer, so that it counts fewer runs than the fleet has had.
+#[test]
+fn an_image_from_an_earlier_epoch_takes_no_receipt_for_a_wrong_clock_s() {
+    let mut fleet = Fleet::new();
+    let (mut image, old_fleet) = (fleet.0[X].clone(), fleet.0.fleet().clone());
+    fleet.new_epoch(0);
+    fleet.add(20);
+    fleet.play(8);
+    let receipt = fleet.add(5);
+    image.restart(&old_fleet, 1).unwrap();
+    let slot = old_fleet.timing().slots_per_run;
+    assert!(image.advance(Time::At { run: 3, slot }));
+    let asked = image.node.inquiry(None).track(receipt, None, &image.store);
+    fleet.put_back(X, &image.store, Lost);
+    fleet.play(3);
+    assert!(fleet.is_lost(&asked.unwrap().receipt));
+}

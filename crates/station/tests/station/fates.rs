@@ -587,6 +587,21 @@ fn a_list_that_has_outlived_the_log_tells_each_new_key_from_a_repeat() {
 }
 
 #[test]
+fn a_refused_correction_is_not_taken_after_a_lost_log() {
+    let mut site = Site::start(&rovers(4));
+    let correct = |site: &Site| site.client(0).submit(&Submission::subtract(150).key("fix"));
+    assert_eq!(problem(correct(&site)), "underflow");
+    site.add(0, 200, "sample");
+    site.play_through(1);
+    site.stop(0);
+    fs::remove_file(log_of(&site)).unwrap();
+    fs::remove_file(site.folder(0).store()).unwrap();
+    site.start_stations([0]);
+    site.play_through(3);
+    assert_eq!(problem(correct(&site)), "undated");
+}
+
+#[test]
 fn a_list_that_is_begun_again_has_the_keys_of_the_log() {
     for (file, damage) in [
         ("key-list", &[0; 16][..]),

@@ -60,6 +60,11 @@ pub(crate) struct SealedLengths {
 }
 
 impl Fleet {
+    /// Whether its sealed rows have a makeup and a check. Short ones have not, nor the very widest.
+    pub(crate) fn has_tails(&self) -> bool {
+        self.sealed_lengths().values > self.class().values_len()
+    }
+
     pub(crate) fn row_size(&self) -> RowSize {
         (self.timetable()).map_or(RowSize::Full, |it| it.load().row_size)
     }

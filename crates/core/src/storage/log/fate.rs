@@ -254,8 +254,9 @@ impl Inquiry {
         store: &dyn Store,
     ) -> Result<Option<(State, Run)>, StoreError> {
         let log = &self.keeper.log;
-        // A run that is still ahead came from a wrong clock.
-        receipt.last_run = (receipt.last_run).map(|it| it.min(self.next_run.unwrap_or(it)));
+        // A run that is still ahead came from a wrong clock, unless it is of an epoch that this station has missed.
+        let next_run = (self.next_run).filter(|_| receipt.epoch <= Some(self.keeper.fleet.epoch()));
+        receipt.last_run = (receipt.last_run).map(|it| it.min(next_run.unwrap_or(it)));
         let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
         let numbered = place.map_or(Ok(None), |it| log.get(it, store))?;
         let hash = (receipt.key).or(numbered.as_ref().and_then(|it| it.key.hash()));
@@ -294,7 +295,7 @@ impl Inquiry {
             return Ok(Some((state, receipt.first_run)));
         }
         // A first sending on a wrong clock could have been at any time.
-        if let Some(next_run) = self.next_run.filter(|&it| receipt.first_run > it) {
+        if let Some(next_run) = next_run.filter(|&it| receipt.first_run > it) {
             let leap = receipt.leap();
             (receipt.first_run, receipt.last_run) = (next_run, None);
             receipt.set_since(Stamp::default(), leap);

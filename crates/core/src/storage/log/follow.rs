@@ -281,11 +281,10 @@ impl Log {
             self.forgotten = None;
         }
         if !is_own || is_new_season {
-            let makeup = match (is_own, sight.has_makeup || is_new_season) {
-                (true, _) => 0,
-                (false, true) => sight.makeup(),
-                // The row has had at least what the log knows of.
-                (false, false) => self.makeup_word(),
+            let makeup = match is_own || name.run < sight.season_from {
+                true => 0,
+                false if sight.has_makeup => sight.makeup(),
+                false => self.known_makeup_word(sight.season),
             };
             self.take_makeups(name, makeup);
         }
@@ -453,6 +452,7 @@ impl Log {
         // The makeups then begin afresh with the base, and each input that is kept adds to them.
         let has_new_base = gap.is_some() || closed.is_some();
         let (mut totals_to_drop, mut lacks_total) = (Vec::new(), [false; MAX_FIELDS]);
+        let mut lacks_old_total = [false; MAX_FIELDS];
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
         // A correction may bring a total back within its field, so only those that entries will have must fit.
         let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
@@ -489,6 +489,12 @@ impl Log {
                     verdict = Verdict::Dropped { is_void: true };
                     self.may_have_been_set(field, input.due);
                 }
+                // Or one that its season has not counted, and not the additions that go on.
+                (Verdict::Kept, Change::Subtract(_), Some(field))
+                    if lacks_old_total[field] && input.own_season() < Some(self.season) =>
+                {
+                    verdict = Verdict::Dropped { is_void: true };
+                }
                 // It was taken in an epoch that the station has left again.
                 (Verdict::Counted, Change::Subtract(_), _) if is_ahead => {
                     verdict = Verdict::Dropped { is_void: true };
@@ -498,8 +504,9 @@ impl Log {
             if let (Verdict::DroppedTotal, Change::Total { season, total }) =
                 (&verdict, input.change)
             {
-                if let Some(field) = field.filter(|_| season == self.season) {
-                    lacks_total[field] |= i64::from(total) > totals[field];
+                if let Some(field) = field {
+                    lacks_total[field] |= season == self.season && i64::from(total) > totals[field];
+                    lacks_old_total[field] |= season < self.season;
                 }
                 totals_to_drop.push((place, input));
                 continue;

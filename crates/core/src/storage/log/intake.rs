@@ -286,15 +286,21 @@ impl Keeper {
             return Err(Refusal::Unsettled);
         }
         let first_season = dropped.and_then(|it| it.season);
-        if matches!(change, Change::Subtract(_))
-            && first_season.is_some_and(|it| it < self.log.season)
-        {
-            return Err(Refusal::SeasonClosed);
-        }
-        self.check_use(screened, (field, given), (dropped, ahead), run)?;
-        if let Some(since) = key_since {
+        let is_closed = matches!(change, Change::Subtract(_))
+            && first_season.is_some_and(|it| it < self.log.season);
+        let usable = match is_closed {
+            true => Err(Refusal::SeasonClosed),
+            false => self.check_use(screened, (field, given), (dropped, ahead), run),
+        };
+        // A correction that a row may have must not be told that it comes too late.
+        let is_verdict = matches!(
+            usable,
+            Ok(()) | Err(Refusal::SeasonClosed | Refusal::Overtaken)
+        );
+        if let Some(since) = key_since.filter(|_| is_verdict) {
             self.check_undated((since, lost), field, change)?;
         }
+        usable?;
         let is_season_over = self.log.season < self.fleet.season();
         let (total, log) = (self.log.totals[field], &mut self.log);
         let was_unanswered = (input.receipt.as_ref()).is_some_and(|it| it.number.is_none());

@@ -301,7 +301,7 @@ impl Keeper {
             }
             Step::Recall(_) if IS_SMALL => {}
             Step::Recall(keys) => {
-                (keys.iter()).try_for_each(|&key| self.log.note_if_lost(key, edit))?
+                (keys.iter()).try_for_each(|it| self.log.note_if_lost(it.hash, it.run, edit))?
             }
             Step::Settle(ticket, places) => {
                 (places.into_iter()).try_for_each(|place| self.log.settle(place, edit))?;

@@ -6,11 +6,14 @@
 //! Invariant: if a log that has its keys listed has written a row, each key of the last day in that row is on the list.
 
 use alloc::boxed::Box;
+use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::makeup::Makeup;
 use super::records::{Logged, State};
+use super::refused::is_verdict;
 use super::{Log, Stamp, Stint};
 use crate::snapshot::rows::Name;
 use crate::{Record, Run, Store, StoreError};
@@ -22,6 +25,15 @@ pub struct Trace {
     pub(crate) written: Option<Run>,
     /// None if the log lacked keys that were on no list.
     listed: Option<ListedRows>,
+    makeups: Makeups,
+}
+
+/// What a log's tallies were made of, for a row that does not say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Makeups {
+    season: u32,
+    /// Those with more than totals, by their fields' names. The first that fits is the answer.
+    of_fields: Vec<(String, Makeup)>,
 }
 
 /// The key of an addition or a correction.
@@ -68,13 +80,25 @@ pub struct Loss {
     pub(super) after: Option<Run>,
     /// None unless the log has taken that one's keys over from the list.
     listed: Option<ListedRows>,
+    makeups: Makeups,
+}
+
+impl Trace {
+    /// What it still says if the list is gone.
+    pub(crate) fn without_list(self) -> Self {
+        let listed = None;
+        Trace { listed, ..self }
+    }
 }
 
 impl ListedKey {
-    /// That of a [`Record::Input`], if it has one.
+    /// That of a record in a write, if it takes a key or refuses one for good.
     pub fn of((record, bytes): &(Record, Vec<u8>)) -> Option<Self> {
-        let input = matches!(record, Record::Input(_)).then(|| record.decode(bytes));
-        input?.ok().as_ref().and_then(Logged::listed_key)
+        match *record {
+            Record::Input(_) => record.decode::<Logged>(bytes).ok()?.listed_key(),
+            Record::Refusal(hash) if is_verdict(*record, bytes) => Some(ListedKey { hash, run: 0 }),
+            _ => None,
+        }
     }
 }
 
@@ -140,15 +164,36 @@ impl Log {
                 keys: lost.keys.join(own.keys),
             }),
         };
-        Trace { written, listed }
+        let mut makeups =
+            (self.loss.as_ref()).map_or_else(Makeups::default, |it| it.makeups.clone());
+        if self.season > makeups.season {
+            (makeups.season, makeups.of_fields) = (self.season, Vec::new());
+        }
+        let own = (self.fields.iter().zip(self.makeups))
+            .filter(|it| it.1 != Makeup::Totals && self.season == makeups.season);
+        let own = Vec::from_iter(own.map(|(field, makeup)| (field.name.clone(), makeup)));
+        makeups.of_fields.extend(own);
+        Trace {
+            written,
+            listed,
+            makeups,
+        }
     }
 
     /// Notes that a later log is gone. If that has left a `trace`, the keys on its list must follow.
     pub(crate) fn note_loss(&mut self, trace: Option<Trace>) {
+        let (listed, makeups) = trace.map(|it| (it.listed, it.makeups)).unwrap_or_default();
         self.loss = Some(Box::new(Loss {
             after: self.resumed_from,
-            listed: trace.and_then(|it| it.listed),
+            listed,
+            makeups,
         }));
+    }
+
+    /// What a lost log's trace says of the tally with this `name`, in `season`.
+    pub(super) fn traced_makeup(&self, name: &str, season: u32) -> Option<Makeup> {
+        let makeups = Some(&self.loss.as_ref()?.makeups).filter(|it| it.season == season)?;
+        (makeups.of_fields.iter()).find_map(|it| (it.0 == name).then_some(it.1))
     }
 
     /// The keys that it has taken since a write in run `written`, and perhaps a few before.

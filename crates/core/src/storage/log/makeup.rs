@@ -14,7 +14,7 @@ use crate::algorithms::{Values, by_field};
 use crate::snapshot::count;
 use crate::snapshot::rows::{Name, makeup_at, makeup_of};
 use crate::wire::mix::mix;
-use crate::{Change, FieldKind, InputNumber};
+use crate::{Change, Field, FieldKind, InputNumber};
 
 /// The inputs that a tally has had in its season.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +57,16 @@ impl Log {
     pub(super) fn makeup_word(&self) -> u32 {
         let shifted = |(field, &it): (usize, &Makeup)| makeup_at(it as u32, field);
         self.makeups.iter().enumerate().map(shifted).sum()
+    }
+
+    /// The least that another log's row of `season` has had, if it does not say.
+    pub(super) fn known_makeup_word(&self, season: u32) -> u32 {
+        let known = |(at, field): (usize, &Field)| {
+            let own = (self.season == season).then_some(self.makeups[at]);
+            let makeup = self.traced_makeup(&field.name, season).or(own);
+            makeup_at(makeup.unwrap_or_default() as u32, at)
+        };
+        self.fields.iter().enumerate().map(known).sum()
     }
 
     /// Notes that the input with `number` has made this `change` to `field`, which held `before`.

@@ -15,18 +15,24 @@ use crate::{MemoryStore, Record, Store, StoreError, Time, Write, index_of};
 pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, StoreError> {
     let head = |store| load::<(Lineage, Log)>(store, Record::Log);
     let mut write = Write::new();
-    let Some(((lineage, mut log), (_, other_log))) = head(taken)?.zip(head(other)?) else {
+    let Some(((lineage, mut log), (other_lineage, other_log))) = head(taken)?.zip(head(other)?)
+    else {
         return Ok(write);
     };
     let run = log.followed.max(log.dropped_in).unwrap_or(0);
     let next_run = lineage.saved_at.map_or(0, Time::next_run);
+    // The taken log can be the older by the clock, if it has the newer snapshot or is another log altogether.
+    let proven_run = match lineage.went_back.len() > other_lineage.went_back.len() {
+        true => next_run,
+        false => next_run.max(other_lineage.proven_next_run()),
+    };
     for mut input in other_log
         .unknown_to(other, (&log, taken))?
         .into_iter()
         .rev()
     {
-        // Only a wrong clock puts the earlier log ahead, and the input may then have been sent at any time.
-        if input.due > next_run {
+        // A wrong clock may have dated it, and it may then have been sent at any time.
+        if input.due > proven_run {
             (input.due, input.given.run, input.since) = (next_run, 0, Stamp::default());
             input.earliest = None;
         }

@@ -4,7 +4,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use super::loss::ListedKey;
 use super::receipt::digest_of_body;
 use crate::basics::IS_SMALL;
 use crate::storage::store::{Edit, load};
@@ -32,6 +31,11 @@ enum Cause {
     SeasonClosed,
     /// A lost log had the key from this run on. It is filed under the complement of the key's hash.
     Lost(Run),
+}
+
+/// Whether the `bytes` of this [`Record::Refusal`] are a refusal of the log's own.
+pub(super) fn is_verdict(record: Record, bytes: &[u8]) -> bool {
+    (record.decode::<Refused>(bytes)).is_ok_and(|it| !matches!(it.cause, Cause::Lost(_)))
 }
 
 impl Log {
@@ -66,14 +70,17 @@ impl Log {
         })
     }
 
-    /// Notes a `key` from the list, unless the log has it.
-    pub(super) fn note_if_lost(&self, key: ListedKey, edit: &mut Edit) -> Result<(), StoreError> {
-        let is_held = self
-            .find(key.hash, edit)?
-            .is_some_and(|it| !it.1.is_dropped());
-        if !is_held && Log::lost_since(key.hash, edit)?.is_none_or(|it| key.run < it) {
-            let (body, cause) = (0, Cause::Lost(key.run));
-            edit.set(Record::Refusal(!key.hash), &Refused { body, cause });
+    /// Notes a key from the list, by its `hash` and its first `run`, unless the log has it.
+    pub(super) fn note_if_lost(
+        &self,
+        hash: u64,
+        run: Run,
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        let is_held = self.find(hash, edit)?.is_some_and(|it| !it.1.is_dropped());
+        if !is_held && Log::lost_since(hash, edit)?.is_none_or(|it| run < it) {
+            let (body, cause) = (0, Cause::Lost(run));
+            edit.set(Record::Refusal(!hash), &Refused { body, cause });
         }
         Ok(())
     }

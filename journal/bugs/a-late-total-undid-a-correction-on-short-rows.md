@@ -1,0 +1,15 @@
+# A late total undid a correction, where rows have no makeup
+
+**Found by** an independent test of totals, corrections and keys.
+
+**How it showed.** In a fleet with short rows a rover counted 1,000 and then -900, and lost its log. A late copy of the total took the tally back to 1,000.
+
+**Cause.** Such a row does not say that its tally has had a correction. Nor does one of 0.15.0, or one with over 440 bits of values, which even passed for a row that does.
+
+**Fix.** The log's [trace](../keys-with-no-date.md#the-second-design-know-of-the-loss-and-keep-the-keys) has each tally's makeup, and stands in for the row's.
+
+**Cost.** A few bytes in that file.
+
+**What stays.** A whole disk takes the trace along. The row of 100 and the total of 1,000 are then the same as for a writer of totals alone, which must be served. The census fills all 40 bits of a short row, so the makeup has no room there.
+
+**Test.** The case `short-rows-let-a-total-undo-a-correction` demands the right tally of a rover that keeps its trace, and shows the wrong one at a rover that does not.

@@ -1,0 +1,15 @@
+# A true date passed for a wrong clock's
+
+**Found by** `search --disks --epochs --own-entries`, in about one seed of 250. Seed 7003097 was traced.
+
+**How it showed.** A rover took an input in run 4, and a start then had to choose between that log and one from run 1. No run had counted the rover since run 0, yet the input ended `unknown`, and so was never sent again.
+
+**Cause.** The start took the older log, and listed the other's input. Its run was ahead of the taken log's last write, which passed for proof of a wrong clock, so it lost its date.
+
+**Our first guess was wrong,** and was another bug of the same kind. A station that has missed an epoch may count fewer runs than the fleet, and gave a later receipt back with no date. Mending that left the seed as it was.
+
+**Fix.** A listed input keeps a date that its own log had proven, unless the taken log has gone back since. And a station judges no run of an epoch that it has yet to enter.
+
+**Cost.** None.
+
+**Tests.** `an_older_log_that_has_the_only_snapshot_…` and `an_image_from_an_earlier_epoch_…`.
