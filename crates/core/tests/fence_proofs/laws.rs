@@ -192,6 +192,17 @@ fn known_issue_two_copies_of_one_rover_that_have_not_met_leave_a_post_s_rate_alo
     assert!(off.abs() < ROUNDING, "copies show: {off}");
 }
 
+/// Each takes every turn of the hail for its own.
+#[test]
+#[should_panic(expected = "they show")]
+fn known_issue_two_rovers_that_hail_in_one_cell_leave_a_post_s_rate_alone() {
+    let law = Law::poll(3);
+    let each =
+        (rounds(&law, 0).into_iter()).map(|it| it.1 * heard(&law, it.0, [0, 0].into_iter(), 1));
+    let off = each.sum::<f64>() - 1.0 / law.slots_a_frame();
+    assert!(off.abs() < ROUNDING, "they show: {off}");
+}
+
 const SLOTS: usize = 3;
 const ROVERS: u32 = 3;
 const ALL: u8 = 0b111;

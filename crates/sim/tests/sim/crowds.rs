@@ -138,6 +138,32 @@ fn a_bare_quorum_in_full_camps_with_few_cells_commits_with_everyone() {
     }
 }
 
+/// Without giving way, each camp would have about half of the frames.
+#[test]
+fn a_camp_with_two_cells_gives_way_to_one_that_has_only_one_of_them() {
+    let mut scenario = canyon(80, 2_000.0, 1);
+    let (all, poor) = (invitations(&scenario, &[]), place_with_one_cell(&scenario));
+    let shared = inviting(&all, poor)[0];
+    let has_more =
+        |it: &Place| inviting(&all, *it).len() > 1 && inviting(&all, *it).contains(&shared);
+    let rich = (scenario.stations.iter().map(|it| it.place))
+        .find(has_more)
+        .unwrap();
+    (0..80).for_each(|id| scenario.stations[id].place = [poor, rich][id / 40]);
+    let (mut sim, mut frames) = (fleet(&scenario), [0; 2]);
+    let timing = sim.fleet().timing().clone();
+    let mut count = on_frames(|it, _| {
+        let block = timing.block_at(it.slot).unwrap();
+        let is_early = block.kind == PhaseKind::Contest && (3..10).contains(&block.in_phase);
+        if is_early && it.speaker < 80 && it.listeners.contains(&shared) {
+            frames[usize::from(it.speaker) / 40] += 1;
+        }
+    });
+    (0..20).for_each(|_| _ = sim.play_run(&mut count));
+    drop(count);
+    assert!(frames[0] > 2 * frames[1] && frames[1] > 0, "{frames:?}");
+}
+
 #[test]
 fn a_camp_is_counted_although_any_listener_dies_with_its_entries() {
     let scenario = canyon(24, 1_000.0, 24);

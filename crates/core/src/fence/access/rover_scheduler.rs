@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::{Act, Borrowed, CellDraws, KeyedStream, StreamOwner};
 use crate::Slot;
 use crate::fence::Index;
-use crate::fence::timetable::{Block, Contest, Round, Stage, Timetable, Voice};
+use crate::fence::timetable::{Block, Contest, RandomStream, Round, Stage, Timetable, Voice};
 
 /// An invitation or an echo lets a rover speak for so many contests, of which the blobs count as the last. A design's
 /// `travel_m` is how far a rover may move in them.
@@ -169,6 +169,21 @@ impl RoverScheduler {
         // Once it has likely been heard, it leaves the rest of the contest to others.
         plan[end..].fill(Act::Sleep);
         plan
+    }
+
+    /// A number below `count` for a `block` in the cell of `listener`, which no draw of the law shares.
+    pub fn lot_below(
+        &self,
+        count: u32,
+        block: &Block,
+        listener: Index,
+        draws: &dyn CellDraws,
+    ) -> Option<u32> {
+        let (owner, salt) = (
+            StreamOwner::Rover(self.number),
+            !self.salt ^ u64::from(listener),
+        );
+        Some(KeyedStream::new(draws.of(listener)?, block.first_slot, owner, salt).below(count))
     }
 
     /// Makes the draws of a later `block` now, which changes no plan. They take a microcontroller far

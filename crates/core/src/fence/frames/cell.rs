@@ -123,6 +123,33 @@ impl Frame for Invitation {
     }
 }
 
+/// The halves of a colour's slots in which a rover can be heard: two for each of its cells, and any that those have
+/// borrowed. From [`Self::MANY`] on they count alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Halves(u8);
+
+impl Halves {
+    const BITS: u32 = 2;
+    const FEWEST: u8 = 2;
+    pub const MANY: Halves = Halves(Self::FEWEST + (1 << Self::BITS) - 1);
+
+    pub fn new(count: usize) -> Halves {
+        Halves(count.clamp(Self::FEWEST.into(), Self::MANY.0.into()) as u8)
+    }
+
+    pub fn count(self) -> u8 {
+        self.0
+    }
+
+    fn emit(self, bits: &mut BitWriter) {
+        bits.put((self.0 - Self::FEWEST).into(), Self::BITS);
+    }
+
+    fn parse(bits: &mut BitReader) -> Result<Halves, Malformed> {
+        Ok(Halves(Self::FEWEST + bits.take(Self::BITS)? as u8))
+    }
+}
+
 /// A rover's frame in a contest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
@@ -132,39 +159,49 @@ pub(crate) struct Entry {
     pub announces: bool,
     /// Whether it holds the root's announcement.
     pub is_holder: bool,
+    pub halves: Halves,
     pub row: Vec<u8>,
     /// It is cut to what the row leaves of the frame, or left out.
     pub ask: Option<Ask>,
 }
 
+/// Every slot of the contests pays for each byte, so a row that fills the frame states no length.
 impl Frame for Entry {
     fn bits(format: &Format) -> u32 {
         let longest = format.longest_row;
-        width_of(longest as u64) + format.urgency_bits() + 2 + 8 * longest as u32
+        let row = 1 + 8 * longest as u32 + width_of(longest as u64).saturating_sub(8);
+        format.urgency_bits() + 2 + Halves::BITS + row
     }
 
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
-        bits.put(self.row.len() as u64, width_of(format.longest_row as u64));
         bits.put(self.urgency.into(), format.urgency_bits());
         bits.put(self.announces.into(), 1);
         bits.put(self.is_holder.into(), 1);
+        self.halves.emit(bits);
+        let is_short = self.row.len() != format.longest_row;
+        bits.put(is_short.into(), 1);
+        if is_short {
+            bits.put(self.row.len() as u64, width_of(format.longest_row as u64));
+        }
         self.row.iter().for_each(|&it| bits.put(it.into(), 8));
         self.ask.inspect(|it| it.emit(bits));
     }
 
     fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
-        let len = bits.take(width_of(format.longest_row as u64))? as usize;
-        if len > format.longest_row {
-            return Err(Malformed::OutOfRange);
-        }
         let urgency = bits.take(format.urgency_bits())? as u8;
         let (announces, is_holder) = (bits.take_flag()?, bits.take_flag()?);
+        let (halves, longest) = (Halves::parse(bits)?, format.longest_row as u64);
+        let len = match bits.take_optional(|bits| bits.take(width_of(longest)))? {
+            Some(len) if len >= longest => return Err(Malformed::OutOfRange),
+            len => len.unwrap_or(longest) as usize,
+        };
         let mut row = Vec::new();
         bits.take_unaligned(len, &mut row)?;
         Ok(Entry {
             urgency,
             announces,
             is_holder,
+            halves,
             row,
             ask: Ask::parse(bits)?,
         })
@@ -183,6 +220,8 @@ pub(crate) struct Echo {
     pub oldest_ask: [u8; 3],
     /// Whether rovers that have a reservation elsewhere may seek one here too.
     pub has_room: bool,
+    /// Those of the rover with the fewest that it has lately heard. Others give way to such rovers.
+    pub fewest_halves: Halves,
     /// The reservation that has each turn of the blobs, over and over.
     pub granted: Vec<usize>,
     /// The rover that has each turn of the poll that follows, over and over.
@@ -203,6 +242,7 @@ impl Frame for Echo {
         let reservation = format.reservation_bits();
         3 * u8::BITS
             + 1
+            + Halves::BITS
             + format.grants() as u32 * reservation
             + width_of(format.polled as u64)
             + format.polled as u32 * Sign::BITS
@@ -212,6 +252,7 @@ impl Frame for Echo {
     fn emit(&self, format: &Format, bits: &mut BitWriter) {
         (self.oldest_ask.iter()).for_each(|&it| bits.put(it.into(), u8::BITS));
         bits.put(self.has_room.into(), 1);
+        self.fewest_halves.emit(bits);
         for turn in 0..format.grants() {
             emit_optional(
                 self.granted.get(turn).copied(),
@@ -233,6 +274,7 @@ impl Frame for Echo {
         let mut echo = Echo {
             oldest_ask: [a, b, c],
             has_room: bits.take_flag()?,
+            fewest_halves: Halves::parse(bits)?,
             granted: Vec::new(),
             polled: Vec::new(),
             admitted: Vec::new(),

@@ -25,8 +25,8 @@ pub(crate) use ask::Ask;
 pub(crate) use blob_share::{BlobShare, Kind, Label};
 pub use cell::Borrowed;
 pub(crate) use cell::{
-    Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Invitation,
-    Knock,
+    Acknowledgement, Admission, Call, CallRequests, CellBlob, ECHOED, Echo, Entry, Halves,
+    Invitation, Knock,
 };
 pub(crate) use crossings::{
     Cargo, Decision, Delivery, Gathered, Lacked, Piece, RetryRequest, Rousing, Summons, TextId,

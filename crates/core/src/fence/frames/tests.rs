@@ -405,11 +405,12 @@ fn entry() {
         urgency: 0xA5,
         announces: false,
         is_holder: true,
+        halves: Halves::new(3),
         row: vec![0x3C; len],
         ask,
     };
-    pin(entry(3, Some(ask)), "532a0f0f4f64a942000000000100");
-    pin(entry(12, None), "5c2a0f0f0f0f0f0f0f0f0f0f0f0f");
+    pin(entry(3, Some(ask)), "a576787878224b15020000000800");
+    pin(entry(12, None), "a586878787878787878787878707");
     // What does not fit of an ask is left out.
     let [cut, left_out] = [8, 11].map(|len| {
         let (bytes, _) = emitted(&entry(len, Some(ask)), &FORMAT, 14).unwrap();
@@ -435,20 +436,23 @@ fn entry() {
         let urgency = 0..=((1 << format.urgency_bits()) - 1) as u8;
         let fields = (
             urgency,
-            any::<[bool; 2]>(),
+            any::<([bool; 2], u8)>(),
             vec(any::<u8>(), 0..=format.longest_row),
             maybe(ask),
         );
-        fields.prop_map(move |(urgency, [announces, is_holder], row, ask)| {
-            let ask = ask.filter(|_| row.len() + 9 <= format.longest_row);
-            Entry {
-                urgency,
-                announces,
-                is_holder,
-                row,
-                ask,
-            }
-        })
+        fields.prop_map(
+            move |(urgency, ([announces, is_holder], halves), row, ask)| {
+                let ask = ask.filter(|_| row.len() + 10 <= format.longest_row);
+                Entry {
+                    urgency,
+                    announces,
+                    is_holder,
+                    halves: Halves::new(usize::from(halves % 6)),
+                    row,
+                    ask,
+                }
+            },
+        )
     });
 }
 
@@ -461,28 +465,32 @@ fn echo() {
         Echo {
             oldest_ask: [1, 2, 3],
             has_room: true,
+            fewest_halves: Halves::new(4),
             granted: vec![9],
             polled: vec![],
             admitted,
         },
-        "01020315000000000000000000000000000000000082959daaf440a70a0000000000000000000000",
+        "010203550000000000000000000000000000000000085676aad2039d2a000000000000000000000000",
     );
     // A list of fewer ends with the padding, which is not written.
     check(true, |format| {
         let admitted = (0..=format.reservations, signs(format.rovers)).prop_map(admission);
         let fields = (
-            any::<([u8; 3], bool)>(),
+            any::<([u8; 3], bool, u8)>(),
             vec(0..format.reservations, 0..=format.grants()),
             vec(signs(format.rovers), 0..=format.polled),
             vec(admitted, 0..=ECHOED),
         );
-        fields.prop_map(|((oldest_ask, has_room), granted, polled, admitted)| Echo {
-            has_room,
-            oldest_ask,
-            granted,
-            polled,
-            admitted,
-        })
+        fields.prop_map(
+            |((oldest_ask, has_room, halves), granted, polled, admitted)| Echo {
+                fewest_halves: Halves::new(usize::from(halves % 6)),
+                has_room,
+                oldest_ask,
+                granted,
+                polled,
+                admitted,
+            },
+        )
     });
 }
 
@@ -796,6 +804,7 @@ fn a_number_that_the_fleet_lacks_is_refused() {
         }],
     });
     refused(Entry {
+        halves: Halves::MANY,
         urgency: 0,
         announces: false,
         is_holder: false,

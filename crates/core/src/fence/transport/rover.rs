@@ -12,7 +12,7 @@ use crate::Discard;
 use crate::basics::IS_SMALL;
 use crate::fence::Index;
 use crate::fence::access::{Act, Borrowed, CellDraws, RoverScheduler, Turns};
-use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Name, Outgoing, Sign};
+use crate::fence::frames::{self, Ask, CellBlob, Halves, Holdings, Incoming, Name, Outgoing, Sign};
 use crate::fence::timetable::Stage::*;
 use crate::fence::timetable::{self, Binding, Block, Layout, Timetable};
 use crate::wire::mix::mix;
@@ -71,6 +71,7 @@ struct Cell {
     holdings: Holdings,
     borrowed: Borrowed<()>,
     has_room: bool,
+    fewest_halves: Halves,
     granted: Vec<usize>,
     /// Its own in the poll that follows the last echo that it heard.
     polled: Option<Turns>,
@@ -157,7 +158,7 @@ impl Rover {
         let listens = match block.stage {
             Contest | Blobs => {
                 return (self.rover_scheduler).plan(&self.timetable, block, draws, |it, salt| {
-                    self.turns(it, salt)
+                    (self.turns(it, salt)).filter(|_| !self.gives_way(it, draws))
                 });
             }
             Invitations | Echoes | Rousing => true,
@@ -206,8 +207,7 @@ impl Rover {
             let is_current = cell.echoed + 1 == self.block.nth;
             return cell.polled.filter(|_| is_current && self.entry.is_some());
         }
-        let is_kept =
-            |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
+        let is_kept = |it: &Cell| it.reservation.is_some() && self.is_live(it);
         // A second reservation gives its entry another way past a flood, and doubles its blobs.
         let seeks_another =
             (cell.has_room || self.is_pressed && !shares_blobs) && cell.reservation.is_none();
@@ -216,6 +216,31 @@ impl Rover {
         let has_turn = (self.known_clone)
             .is_none_or(|it| (it < self.sign) == self.block.nth.is_multiple_of(2));
         (contends && has_turn && Some(cell.name) == self.name).then_some(Turns::Contending)
+    }
+
+    fn is_live(&self, cell: &Cell) -> bool {
+        cell.echoed + MISSED_ECHOES >= self.block.nth
+    }
+
+    fn halves(&self) -> Halves {
+        let live = self.cells.values().filter(|it| self.is_live(it));
+        Halves::new(
+            live.map(|it| 2 + it.borrowed.iter().flatten().count())
+                .sum(),
+        )
+    }
+
+    /// Whether it leaves this contest in the cell of `listener` to rovers that have fewer slots. A cell hears as many
+    /// frames for a smaller crowd, so that costs little. It stays with the square of the ratio of their halves.
+    fn gives_way(&self, listener: Index, draws: &dyn CellDraws) -> bool {
+        let is_open = self.timetable.contest(&self.block) == Some(timetable::Contest::Open);
+        let [fewest, own] = [self.cells[&listener].fewest_halves, self.halves()]
+            .map(|it| u32::from(it.count()).pow(2));
+        let lot = || {
+            self.rover_scheduler
+                .lot_below(own, &self.block, listener, draws)
+        };
+        is_open && !self.is_pressed && fewest < own && lot() >= Some(fewest)
     }
 
     /// Those that have invited it.
@@ -328,6 +353,7 @@ impl Rover {
             urgency: self.urgency,
             announces: self.announces,
             is_holder: holdings.has_announcement(self.announcement),
+            halves: self.halves(),
             row: self.entry.clone()?,
             ask: self.ask,
         })
@@ -393,6 +419,7 @@ impl Rover {
             holdings,
             borrowed,
             has_room: false,
+            fewest_halves: Halves::MANY,
             granted: Vec::new(),
             polled: None,
             reservation: (self.known_to.contains(&(from, salt)))
@@ -411,6 +438,7 @@ impl Rover {
         let cell = (self.cells.get_mut(&from).filter(is_inviter)).ok_or(Discard::Unrelated)?;
         self.asked = self.asked.max(echo.oldest_ask);
         (cell.echoed, cell.has_room, cell.granted) = (self.block.nth, echo.has_room, echo.granted);
+        cell.fewest_halves = echo.fewest_halves;
         let cycle = echo.polled.len();
         let place = echo.polled.iter().position(|&it| it == self.sign);
         cell.polled = place.map(|it| Turns::Some {

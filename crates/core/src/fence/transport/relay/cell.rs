@@ -6,7 +6,7 @@ use super::poll::Poll;
 use super::reservation_table::ReservationTable;
 use crate::fence::Index;
 use crate::fence::access::{CallRequest, RelayScheduler};
-use crate::fence::frames::{Call, CallRequests, Echo, Invitation, Sign};
+use crate::fence::frames::{Call, CallRequests, Echo, Entry, Halves, Invitation, Sign};
 use crate::fence::timetable::Block;
 
 /// The last echoes say who has the blobs. One alone might be lost.
@@ -16,6 +16,8 @@ const GRANTING_ECHOES: usize = 2;
 pub(super) struct Cell {
     reservations: ReservationTable,
     poll: Poll,
+    /// Of the rovers that it has heard in the contest under way, and in each of the two before.
+    fewest_halves: [Halves; 3],
 }
 
 impl Cell {
@@ -23,6 +25,7 @@ impl Cell {
         Cell {
             reservations: ReservationTable::new(context.timetable.reservations()),
             poll: Poll::default(),
+            fewest_halves: [Halves::MANY; 3],
         }
     }
 
@@ -79,8 +82,10 @@ impl Cell {
         }
     }
 
-    pub fn admit(&mut self, rover: Sign, urgency: u8, announces: bool) {
-        self.reservations.hear(rover, urgency, announces);
+    pub fn admit(&mut self, rover: Sign, entry: &Entry) {
+        self.reservations
+            .hear(rover, entry.urgency, entry.announces);
+        self.fewest_halves[0] = self.fewest_halves[0].min(entry.halves);
         self.poll.note_heard(rover);
     }
 
@@ -93,6 +98,7 @@ impl Cell {
         if block.nth + GRANTING_ECHOES >= context.timetable.contests() {
             self.reservations.grant(context.format().grants());
         }
+        self.fewest_halves = [Halves::MANY, self.fewest_halves[0], self.fewest_halves[1]];
         let calls_poll = context.timetable.calls_poll(block);
         (self.poll).choose(context.format().polled * usize::from(calls_poll));
     }
@@ -100,8 +106,12 @@ impl Cell {
     pub fn echo(&self, context: &Context, block: &Block, oldest_ask: [u8; 3]) -> Echo {
         let has_room = (context.timetable).has_room(block.nth, self.reservations.given());
         Echo {
+            oldest_ask,
+            has_room,
+            fewest_halves: self.fewest_halves[1].min(self.fewest_halves[2]),
+            granted: self.reservations.granted().to_vec(),
             polled: self.poll.chosen().to_vec(),
-            ..self.reservations.echo(oldest_ask, has_room)
+            admitted: self.reservations.admissions(),
         }
     }
 

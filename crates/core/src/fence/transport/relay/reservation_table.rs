@@ -4,7 +4,7 @@
 use alloc::vec::Vec;
 
 use super::super::grant;
-use crate::fence::frames::{Admission, ECHOED, Echo, Sign};
+use crate::fence::frames::{Admission, ECHOED, Sign};
 
 #[derive(Clone, Hash)]
 pub(super) struct ReservationTable {
@@ -75,18 +75,18 @@ impl ReservationTable {
         }
     }
 
-    pub fn echo(&self, oldest_ask: [u8; 3], has_room: bool) -> Echo {
+    /// The reservation that has each turn of the blobs.
+    pub fn granted(&self) -> &[usize] {
+        &self.granted
+    }
+
+    /// Those that the next echo names.
+    pub fn admissions(&self) -> Vec<Admission> {
         let admission = |place: usize| Admission {
             reservation: place.min(self.reservations),
             rover: self.admitted[place].sign,
         };
-        Echo {
-            oldest_ask,
-            has_room,
-            granted: self.granted.clone(),
-            polled: Vec::new(),
-            admitted: self.due().into_iter().map(admission).collect(),
-        }
+        self.due().into_iter().map(admission).collect()
     }
 
     pub fn note_echoed(&mut self) {
