@@ -18,6 +18,10 @@ const LAST_RETRY: Duration = Duration::from_secs(1);
 /// The most reads in one [`Radio::serve`], so that a busy channel cannot starve the clients.
 const READS_PER_TURN: usize = 16;
 
+/// Frames wait for the next question, so that none holds up an answer. A block of reports has megabytes, so past
+/// this many they do not. Every later question is about a later slot.
+const MOST_HEARD: usize = 64;
+
 /// The radio of a station that stands on a channel process. It reconnects for ever.
 struct ChannelRadio {
     address: Address,
@@ -334,6 +338,9 @@ impl Session {
                     }
                 }
                 ToStation::Heard(slot, frame) if self.listens(slot) => {
+                    if self.heard.len() >= MOST_HEARD {
+                        self.pass_on(slot, host);
+                    }
                     self.heard.push_back((slot, frame.into()));
                 }
                 ToStation::Heard(..) => {}

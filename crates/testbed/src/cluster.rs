@@ -33,7 +33,7 @@ impl ClusterSettings {
             Clock::Virtual => VIRTUAL_THREADS,
             Clock::Real => REAL_THREADS,
         };
-        Resources::for_processes(&experiment.setup.fleet, threads).ensure_here(INSTEAD)?;
+        Resources::for_processes(experiment.setup.fleet.class(), threads).ensure_here(INSTEAD)?;
         crate::channel::raise_descriptor_limit(experiment.timing().stations)
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::Registry;
-use quiet_mesh_core::{Hardware, StationId, Time};
+use quiet_mesh_core::{Hardware, Slot, StationId, Time};
+use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
@@ -17,6 +18,10 @@ use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
 const LAZY_BYTES: usize = 16 * 1024;
+
+/// The virtual clock has a station confirm each batch of this much that it hears, and keeps at most two under way.
+/// The channel is quicker than thousands of stations, and would otherwise hold a whole block for each.
+const BATCH_BYTES: usize = 4 * LAZY_BYTES;
 
 /// How many stations are timed at once: about as many as have a core each, as they would in the field.
 const SPEAKERS: RangeInclusive<usize> = 2..=12;
@@ -101,6 +106,8 @@ pub(crate) struct Endpoint {
     pub owed: VecDeque<(Owed, Option<Instant>)>,
     /// How many of `owed` are [`Owed::Done`].
     pub unconfirmed: usize,
+    /// The bytes of the frames in its present batch.
+    batched: usize,
     pub told: Option<Time>,
     /// The same when it last left to retune, until it is back. Its hello omits a time that it has not proven.
     pub left_at: Option<Time>,
@@ -134,6 +141,11 @@ impl Endpoint {
 
     pub fn is_on_air(&self) -> bool {
         matches!(self.presence, Presence::Present | Presence::Late)
+    }
+
+    /// Whether it gets no more frames until it has confirmed something.
+    pub fn is_sated(&self) -> bool {
+        self.batched >= BATCH_BYTES && self.unconfirmed > 0 && self.presence == Presence::Present
     }
 
     /// Since when it has owed the answer to a question that was sent.
@@ -184,6 +196,7 @@ pub(crate) struct Endpoints {
     /// The strict ones that have been asked for a frame, and may owe it still.
     pub speakers: Vec<StationId>,
     most_speakers: usize,
+    clock: Clock,
     /// When the event loop last woke.
     pub now: Instant,
 }
@@ -205,6 +218,7 @@ impl Endpoints {
             to_flush: Vec::new(),
             speakers: Vec::new(),
             most_speakers: cores.clamp(*SPEAKERS.start(), *SPEAKERS.end()),
+            clock: config.clock,
             now: Instant::now(),
         }
     }
@@ -246,6 +260,16 @@ impl Endpoints {
                 self.flush_soon(id);
             }
         }
+    }
+
+    /// As [`Self::send`], for a frame that it hears. The real clock's own pace is the limit there.
+    pub fn send_heard(&mut self, id: StationId, slot: Slot, frame: &[u8]) {
+        if self[id].batched >= BATCH_BYTES {
+            self[id].batched = 0;
+            self.ask_to_confirm(id, &ToStation::Ping);
+        }
+        self[id].batched += frame.len() * usize::from(self.clock == Clock::Virtual);
+        self.send(id, &ToStation::Heard(slot, frame));
     }
 
     /// As [`Self::send`], for a message that has an answer.

@@ -209,6 +209,11 @@ impl Flow {
         for frame in endpoints[id].forget_frames() {
             self.fill(frame, endpoints[id].presence);
         }
+        self.wake(id);
+    }
+
+    /// Has the next [`Self::advance`] see whether a station can go on.
+    pub fn wake(&mut self, id: StationId) {
         self.woken.push_back(id);
     }
 
@@ -272,7 +277,8 @@ impl Flow {
                 }
             } else if plays {
                 match block.heard(delivery) {
-                    Some(frame) => endpoints.send(id, &ToStation::Heard(slot, frame)),
+                    Some(_) if endpoints[id].is_sated() && !hurry => break,
+                    Some(frame) => endpoints.send_heard(id, slot, frame),
                     None if hurry => {}
                     None => {
                         // Its endpoint has gone cold by each visit, so it gets its frames many at a time.
@@ -317,4 +323,67 @@ fn enter(id: StationId, block: &Block, endpoints: &mut Endpoints) {
         // It has keys, inputs or a proposal to save, which must not wait for the frames that follow.
         endpoints.flush_soon(id);
     }
+}
+
+#[test]
+fn a_station_that_does_not_read_is_sent_little_and_then_the_rest() {
+    use std::io::Read;
+
+    use quiet_mesh_core::{Class, Place, Plan, Timing};
+    use quiet_mesh_radio::{Connection, PublicFleet};
+
+    use crate::channel::{Config, territory::Territory};
+
+    let (slots, frame_len) = (2_048, 1_000);
+    let mesh = quiet_mesh_scenario::Mesh {
+        range_m: 25.0,
+        stations: vec![Place::default(); 2],
+        ..Default::default()
+    };
+    let config = Config::new(mesh.clone(), std::path::Path::new("unused"));
+    let (territory, poll) = (Territory::new(&config), mio::Poll::new().unwrap());
+    let (mut endpoints, mut flow) = (Endpoints::new(&territory, &config), Flow::new(2));
+    let (near, mut far) = mio::net::UnixStream::pair().unwrap();
+    endpoints[1].connection = Connection::new(near, poll.registry(), mio::Token(1)).ok();
+    (endpoints[1].presence, endpoints[1].joined) = (Presence::Present, Some((endpoints.now, 0)));
+
+    // Station 0 is absent, so all its frames are filler, and come at once.
+    let timing = Timing {
+        frame_len,
+        block_slots: slots,
+        slots_per_run: slots,
+        ..Timing::of(&Class::new(4, 2, 1, 3))
+    };
+    let plan = |on_air: u64| Plan {
+        transmit: vec![on_air; slots as usize / 64],
+        listen: vec![!on_air; slots as usize / 64],
+        speak: (0..slots as u32).filter(|_| on_air != 0).collect(),
+        ..Plan::default()
+    };
+    let mut medium = quiet_mesh_sim::air::Medium::new(mesh, 0);
+    let heard = medium.resolve(0, 0, &[Some(&plan(!0)), Some(&plan(0))]);
+    let layout = timing.block(0);
+    let block = Block::new(0, layout, heard.clone(), vec![0; 2], &territory, false);
+    let calendar = Calendar::of(&PublicFleet {
+        timing,
+        shift_ns: 0,
+        id: [1; 32],
+        fingerprint: [1; 32],
+    });
+    flow.open(0, block, &mut endpoints);
+    flow.release(None, &calendar);
+
+    let mut read = Vec::new();
+    while !flow.is_through(1) {
+        flow.advance(&mut endpoints);
+        let connection = endpoints[1].connection.as_mut().unwrap();
+        assert!((1..140_000).contains(&connection.backlog()));
+        while connection.backlog() > 0 {
+            connection.flush(poll.registry()).unwrap();
+            far.read_to_end(&mut read).unwrap_err();
+        }
+        endpoints[1].unconfirmed = 0;
+        flow.wake(1);
+    }
+    assert!(read.len() > slots as usize * frame_len);
 }

@@ -303,7 +303,12 @@ impl Conductor {
             answer,
             self.endpoints[id].owed.front().map(|&(owed, _)| owed),
         ) {
-            (FromStation::Done, Some(Owed::Done)) => self.endpoints[id].unconfirmed -= 1,
+            (FromStation::Done, Some(Owed::Done)) => {
+                if self.endpoints[id].is_sated() {
+                    self.flow.wake(id);
+                }
+                self.endpoints[id].unconfirmed -= 1;
+            }
             (FromStation::Plan(plan), Some(Owed::Plan(Some(serial)))) => {
                 self.keep_plan(id, serial, plan, calendar)?;
             }
