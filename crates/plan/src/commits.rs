@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use quiet_mesh_core::{Change, Field, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput, generate};
 use quiet_mesh_sim::air::Reception;
-use quiet_mesh_sim::player::{rehearse_mid_season, setup};
+use quiet_mesh_sim::player::{Resources, rehearse_mid_season, setup};
 use quiet_mesh_sim::{Block, Probe};
 use rand::prelude::*;
 use serde::Serialize;
@@ -25,8 +25,8 @@ const FENCED_STATION_RUNS: u64 = 3_300;
 const USUAL_RUNS: u64 = 100;
 /// The first is not counted. A fleet with many stations to take the mean of plays the fewest.
 const METERED_RUNS: RangeInclusive<u64> = 2..=4;
-/// A run's memory grows with the square of its stations, and this much of that is about 10 GB.
-const SQUARES_AT_ONCE: usize = 600_000_000;
+/// The memory that runs may take together.
+const BYTES_AT_ONCE: u64 = 10 << 30;
 /// A run of this many stations takes a few seconds.
 const QUICK_STATIONS: usize = 3_000;
 /// The steps of the progress bar that a run takes, where an option takes one.
@@ -78,13 +78,14 @@ pub(crate) struct Trial {
 impl Trial {
     /// How many runs of a fleet fit in memory together.
     pub fn at_once(scenario: &Scenario) -> usize {
-        (SQUARES_AT_ONCE / scenario.stations.len().pow(2)).max(1)
+        (BYTES_AT_ONCE / Resources::to_simulate(&scenario.class).bytes.max(1)).max(1) as usize
     }
 
     /// Plays the `nth` of `runs` that are spread over the scenario's from its last back. Beside its
     /// own faults, rovers and relays fail for good until a share of each is struck: half before the
     /// run, the rest in it.
     pub fn play(scenario: &Scenario, asked: &PlanQuestions, nth: u64) -> Result<Self> {
+        Resources::to_simulate(&scenario.class).ensure_here("or play no runs, with `--runs 0`")?;
         let seed = asked.seed ^ nth.rotate_right(20);
         let rng = &mut StdRng::seed_from_u64(seed);
         let run = scenario.runs - 1 - nth * scenario.runs / asked.runs;

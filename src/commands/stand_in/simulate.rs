@@ -25,7 +25,7 @@ fn keep_heap() {
 pub(super) fn simulate(options: &PlayOptions, catalog: &Catalog, stop: &AtomicBool) -> Result<()> {
     keep_heap();
     let experiment = options.open(catalog)?;
-    Resources::to_simulate(&experiment.setup.fleet).ensure_here("or play fewer rovers")?;
+    Resources::to_simulate(experiment.setup.fleet.class()).ensure_here("or play fewer rovers")?;
     out::claim(&options.out, &[])?;
     let console = Console::introduce(&experiment, options.json)?;
     let history = History::create(&options.out)?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use procfs::process::{LimitValue, Process};
 use procfs::{Current, LoadAverage, Meminfo};
-use quiet_mesh_core::Fleet;
+use quiet_mesh_core::Class;
 
 /// The least that was measured of a station's memory: what its process takes beside the code that all share, and
 /// what it takes for each rover's row in a process and in the simulator.
@@ -15,25 +15,26 @@ const PROCESS_BYTES: u64 = 2 << 20;
 const PROCESS_ROW_BYTES: u64 = 200;
 const SIMULATED_ROW_BYTES: u64 = 25;
 
-/// What a play takes of a machine, or the most that a machine can give.
+/// The least that a play takes of a machine.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
-    bytes: u64,
+    /// Of memory.
+    pub bytes: u64,
     threads: u64,
 }
 
 impl Resources {
-    /// For the whole `fleet` in one process.
-    pub fn to_simulate(fleet: &Fleet) -> Self {
-        let bytes = stations(fleet) * tables_bytes(fleet, SIMULATED_ROW_BYTES);
+    /// For a whole fleet in one process.
+    pub fn to_simulate(class: &Class) -> Self {
+        let bytes = class.stations as u64 * tables_bytes(class, SIMULATED_ROW_BYTES);
         Resources { bytes, threads: 0 }
     }
 
     /// For a process of so many `threads` for each station.
-    pub fn for_processes(fleet: &Fleet, threads: u64) -> Self {
+    pub fn for_processes(class: &Class, threads: u64) -> Self {
         Resources {
-            bytes: stations(fleet) * (PROCESS_BYTES + tables_bytes(fleet, PROCESS_ROW_BYTES)),
-            threads: stations(fleet) * threads,
+            bytes: class.stations as u64 * (PROCESS_BYTES + tables_bytes(class, PROCESS_ROW_BYTES)),
+            threads: class.stations as u64 * threads,
         }
     }
 
@@ -68,15 +69,10 @@ impl Resources {
     }
 }
 
-fn stations(fleet: &Fleet) -> u64 {
-    fleet.class().stations as u64
-}
-
 /// A station holds a window's reports as pieces, and most stations also whole.
-fn tables_bytes(fleet: &Fleet, row_bytes: u64) -> u64 {
-    let class = fleet.class();
+fn tables_bytes(class: &Class, row_bytes: u64) -> u64 {
     let report_bytes = class.report_row_len() * usize::from(class.reports > 0);
-    fleet.rovers() as u64 * (row_bytes + 3 * report_bytes as u64 / 2)
+    class.rovers() as u64 * (row_bytes + 3 * report_bytes as u64 / 2)
 }
 
 /// How many more threads each limit allows, and its name.
