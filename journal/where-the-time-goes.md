@@ -148,3 +148,38 @@ The air here includes the blocks of a retry, which only relays that have seen a 
 
 The round trips fell by two fifths. The vote's row grew, probably because rovers that a hold no longer wakes open the proposal there. A `submit` on the virtual clock is half a millisecond slower, since it starts a thread.
 **Over half of the time is the fence's search on one core, and processes that start on one disk.** [What stands in the way](two-threads-and-fewer-wakes.md#what-stands-in-the-way) has the rest.
+
+## With orders and reports, before 0.16.0's work on speed
+
+`benches/where --reports 128 --seed 86104` plays `cluster` on a canyon like the demo's, whose fence is laid beforehand. Every rover sends 128 bytes, and one gives an order in each run and reads the window.
+It read 800, 783 and 785 reports, and `check` passed. There were 993 stations, on 32 idle cores: **12.8 s and 105 s of CPU, against a limit of 0.35 s and 11.4 s.** That is 8.6 s to simulate it, 321,554 round trips of 6.2 µs, and 0.8 ms a start.
+0.15.0 took 13.1 s and 107 s of CPU on the same machine. The air includes the retries, which these runs slept through.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was | Air, ms | Its floor |
+|---|---|---|---|---|---|---|---|---|---|
+| Provisioning | 0.32 |  |  |  | 0.0, 0.0, 0.0, 2.5 |  |  |  |  |
+| Starting | 1.76 | 0.84 | 1.45 | 1.57 | 7.7, 0.1, 4.6, 1.5 | 25%, 6%, 69% | a new process 100% |  |  |
+| Saves | 0.62 | 0.54 | 0.58 | 0.59 | 3.0, 0.2, 3.8, 0.5 | 11%, 75%, 14% | a rover slow to answer 58%; a relay slow to answer 42% |  |  |
+| Vote, beacon | 0.77 | 0.71 | 0.75 | 0.76 | 9.1, 0.5, 0.3, 0.6 | 31%, 0%, 68% | a relay waiting for others 76%; a relay slow to answer 24% | 73 | 69 |
+| Roll calls, orders | 0.52 | 0.42 | 0.50 | 0.52 | 3.6, 0.8, 0.0, 1.5 | 1%, 0%, 99% | a relay slow to answer 70%; a relay waiting for others 28% | 92 | 33 |
+| Contests, echoes | 0.80 | 0.59 | 0.75 | 0.80 | 5.6, 1.8, 0.1, 2.2 | 7%, 0%, 93% | a rover slow to answer 56%; a relay slow to answer 24% | 679 | 42 |
+| Gather | 0.59 | 0.52 | 0.55 | 0.57 | 3.4, 0.9, 0.1, 1.3 | 1%, 0%, 99% | a relay waiting for others 60%; a relay slow to answer 40% | 722 | 196 |
+| Requests for a retry | 0.05 | 0.04 | 0.05 | 0.05 | 1.9, 1.0, 0.0, 1.6 | 0%, 0%, 100% | a relay slow to answer 69%; a relay waiting for others 31% | 6 | 6 |
+| Spread | 0.25 | 0.21 | 0.22 | 0.24 | 4.2, 1.2, 0.1, 1.8 | 1%, 0%, 99% | a relay waiting for others 79%; a relay slow to answer 21% | 294 | 134 |
+| Window: roll calls, orders | 0.41 | 0.34 | 0.40 | 0.41 | 3.4, 1.0, 0.1, 1.6 | 1%, 0%, 99% | a relay slow to answer 69%; a relay waiting for others 28% | 92 | 33 |
+| Window: contests, echoes | 0.58 | 0.42 | 0.54 | 0.57 | 5.0, 1.7, 0.1, 2.1 | 5%, 0%, 95% | a rover slow to answer 63%; a relay waiting for others 19% | 1590 | 69 |
+| Window: gather | 1.71 | 1.59 | 1.61 | 1.70 | 3.4, 0.9, 0.0, 1.2 | 1%, 0%, 99% | a relay waiting for others 90%; a relay slow to answer 10% | 2958 | 1523 |
+| Window: requests for a retry | 0.05 | 0.04 | 0.05 | 0.05 | 2.3, 0.9, 0.1, 1.6 | 1%, 0%, 99% | a relay slow to answer 100% | 6 | 6 |
+| Window: spread | 1.45 | 1.39 | 1.41 | 1.43 | 4.5, 1.7, 0.0, 2.2 | 1%, 0%, 99% | a relay waiting for others 85%; a relay slow to answer 15% | 3007 | 1362 |
+| Holds for faults | 1.90 | 1.07 | 1.29 | 1.79 | 8.4, 0.2, 1.1, 0.4 | 43%, 21%, 36% | a new process 93% |  |  |
+| Deadline, questions, inputs | 0.57 | 0.06 | 0.10 | 0.13 | 11.3, 1.1, 1.5, 0.6 | 52%, 0%, 48% | a rover slow to answer 100% |  |  |
+| Last deadline, stopping | 0.40 |  |  |  | 6.8, 0.5, 0.1, 1.9 | 22%, 0%, 78% |  |  |  |
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 1.11 | 1.79 |
+| `result`, between runs | 0.19 | 0.62 |
+| `submit`, while runs race | 1.65 | 6.14 |
+| `result`, while runs race | 0.26 | 1.11 |
+
+**The window is a third of the time, and 6 of 32 cores work in its gather.** Each of its frames waits for the one before, through one thread of the channel. No phase has a long tail but the holds. [Larger fleets](the-limit-at-full-size.md) are bound by their rovers' computing instead.
