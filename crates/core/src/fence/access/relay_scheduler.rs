@@ -444,24 +444,15 @@ impl RelayScheduler {
             let listens = block.stage == Stage::Absences && timetable.follows_spread(block);
             return vec![if listens { Act::Listen } else { Act::Sleep }; block.slots];
         }
-        let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
+        if block.stage.opens_cells() {
+            return self.plan_cells(timetable, block, draws);
+        }
+        let (layout, shape) = (&self.layout, self.layout.shape());
         let design = layout.fence().design;
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
         let first_turn = (block.stage.is_inward()).then(|| layout.first_turns_step(self.station));
         let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
         let open = self.opening().filter(|it| self.has_callers(it));
-        let halves = 0..self.covers.len() * usize::from(block.stage.opens_cells());
-        let cells = Vec::from_iter(halves.map(|half| {
-            // Borrowed halves serve only the contests.
-            let serves = |it| {
-                block.stage == Stage::Contest || layout.colour(it) == Some(half % shape.colours)
-            };
-            let call_request = self.pledges.call_requests.get(&half);
-            (
-                self.opening_in(half).filter(|_| serves(self.station)),
-                call_request.filter(|it| serves(it.listener)),
-            )
-        }));
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
         let as_acceptor = |has_turn: &dyn Fn(Appointment) -> bool| {
             (self.acceptor).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
@@ -488,10 +479,6 @@ impl RelayScheduler {
                 true => in_heartbeat(offset - round.start),
                 false => or_listen(has_turn(if is_inward { !since } else { since }).then_some(top)),
             }
-        };
-        let calls = |offset: usize, listener, salt, nth| {
-            let slot = block.first_slot + offset as Slot;
-            (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
         };
         let act = |offset: usize| {
             let colour = offset % shape.colours;
@@ -543,19 +530,7 @@ impl RelayScheduler {
                     let is_due = echo_slot == Some(offset % shape.echo_slots);
                     (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
                 }
-                Stage::Contest | Stage::Blobs => match cells[offset % cells.len()] {
-                    (Some(open), _) => match calls(offset, self.station, self.salt, 0) {
-                        true => Act::Frame(open.call),
-                        false => Act::ListenMuffled(open.raise),
-                    },
-                    (_, Some(it)) if calls(offset, it.listener, it.salt, it.nth) => {
-                        Act::Frame(it.call)
-                    }
-                    (_, Some(_)) => Act::Sleep,
-                    // It has promised none, and its steps are for another place, so they may jam.
-                    (_, None) if self.link_estimates.is_fix_elsewhere => Act::Sleep,
-                    (_, None) => self.covers[offset % cells.len()].map_or(Act::Sleep, Act::Noise),
-                },
+                Stage::Contest | Stage::Blobs => unreachable!("cells are planned apart"),
                 Stage::Pool => as_acceptor(&|it| {
                     block.pool_turn(offset).is_some_and(|turn| match turn {
                         PoolTurn::Asks(place) | PoolTurn::Answers(place) => {
@@ -596,6 +571,42 @@ impl RelayScheduler {
             }
         };
         (0..block.slots).map(act).collect()
+    }
+
+    /// The halves take the slots in turn, and in each only the calls differ. Every pledge plans all such blocks again.
+    fn plan_cells(
+        &self,
+        timetable: &Timetable,
+        block: &Block,
+        draws: &dyn CellDraws,
+    ) -> Vec<Act<Step>> {
+        let (layout, law, halves) = (&self.layout, timetable.law(block), self.covers.len());
+        let mut acts = vec![Act::Sleep; block.slots];
+        for (half, &cover) in self.covers.iter().enumerate() {
+            // Borrowed halves serve only the contests.
+            let colour = Some(half % layout.shape().colours);
+            let serves = |it| block.stage == Stage::Contest || layout.colour(it) == colour;
+            let open = self.opening_in(half).filter(|_| serves(self.station));
+            let request = (self.pledges.call_requests.get(&half)).filter(|it| serves(it.listener));
+            let (between_calls, caller) = match (open, request) {
+                (Some(open), _) => (
+                    Act::ListenMuffled(open.raise),
+                    Some((self.station, self.salt, 0, open.call)),
+                ),
+                (_, Some(it)) => (Act::Sleep, Some((it.listener, it.salt, it.nth, it.call))),
+                // It has promised none, and its steps are for another place, so they may jam.
+                _ if self.link_estimates.is_fix_elsewhere => continue,
+                _ => (cover.map_or(Act::Sleep, Act::Noise), None),
+            };
+            for offset in (half..block.slots).step_by(halves) {
+                let slot = block.first_slot + offset as Slot;
+                let call = caller.filter(|&(listener, salt, nth, _)| {
+                    (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
+                });
+                acts[offset] = call.map_or(between_calls, |it| Act::Frame(it.3));
+            }
+        }
+        acts
     }
 }
 
