@@ -20,6 +20,11 @@ So a rover goes on with the state that it has begun, until a proposal shows that
 
 `a_lone_camp_with_one_cell_hands_in_a_long_state_and_stays_counted` shows it. Its first two forms passed without the rule: the camp had a second cell, and then the pile fitted the room of the state that had never come.
 
+## Orders and results go first
+
+The state used to go ahead of a cell's other blobs, which had their time after it. With half the time, it took all the turns of a camp with one cell, and that camp's orders and missed results hardly moved. We found that by reading, an hour after the change.
+So where a state may be late, it is the last that a rover or its listener sends. Further along the fence it is still the first, since many cells' orders must not crowd it out. `its_orders_do_not_wait_for_that_state` and the test after it failed before.
+
 ## What was measured
 
 In 64 runs on four grounds, spread out and in packed camps, with 5% down and a tenth of frames lost, the state arrived in the next run every time.

@@ -145,16 +145,54 @@ fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_c
     }
 }
 
-/// Its one cell needs two runs for each state, and the proposal has room for the rows of only five.
-#[test]
-fn a_lone_camp_with_one_cell_hands_in_a_long_state_and_stays_counted() {
+/// One of a fleet's five camps is on, where it has one cell. That needs two runs for each state.
+fn lone_camp(list: &str) -> (Sim, Vec<StationId>) {
     let mut scenario = canyon(120, 1_500.0, 1);
     scenario.class.max_degree = 24;
-    let (rovers, place) = (scenario.rovers(), place_with_one_cell(&scenario));
-    (rovers.iter()).for_each(|&id| scenario.stations[usize::from(id)].place = place);
-    let (mut sim, (camp, away)) = (fleet(&mut scenario, bulk(6_000, 0)), rovers.split_at(24));
-    away.iter().for_each(|&id| sim.crash(id));
-    assert_eq!([(); 50].map(|()| members(&mut sim, camp)), [24; 50]);
+    let (mut camp, place) = (scenario.rovers(), place_with_one_cell(&scenario));
+    (camp.iter()).for_each(|&id| scenario.stations[usize::from(id)].place = place);
+    let catalog = Catalog::default().with_stateful(Bulk(6_000, 400));
+    let mut sim = fleet(&mut scenario, resolve(catalog, list));
+    camp.drain(24..).for_each(|id| sim.crash(id));
+    (sim, camp)
+}
+
+#[test]
+fn a_lone_camp_with_one_cell_hands_in_a_long_state_and_stays_counted() {
+    let (mut sim, camp) = lone_camp("census bulk");
+    assert_eq!([(); 50].map(|()| members(&mut sim, &camp)), [24; 50]);
+}
+
+#[test]
+fn its_orders_do_not_wait_for_that_state() {
+    let (mut sim, camp) = lone_camp("census bulk orders:512");
+    for run in 0..30 {
+        let (from, key) = (run as StationId % 24, run.to_string());
+        sim.order(from, order(&key, Some((from + 1) % 24), 400))
+            .unwrap();
+        assert_eq!(members(&mut sim, &camp), 24, "run {run}");
+        let orders = &decision(&sim, from, run).unwrap().result["orders"];
+        assert!(
+            orders
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["from"] == from),
+            "run {run}"
+        );
+    }
+}
+
+#[test]
+fn nor_do_the_results_that_one_of_it_has_missed() {
+    let (mut sim, camp) = lone_camp("census bulk");
+    sim.play_run(&mut ());
+    sim.medium().set_cuts(&[vec![3]]);
+    (0..6).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    assert_eq!([(); 5].map(|()| members(&mut sim, &camp)), [24; 5]);
+    let unlearned = Vec::from_iter((1..=6).filter(|&run| !has_learned(&sim, 3, run)));
+    assert_eq!(unlearned, [0; 0]);
 }
 
 /// Whether a camp of 24 commits again once one rover has left and 16 have lost their stores.

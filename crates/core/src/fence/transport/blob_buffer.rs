@@ -208,6 +208,8 @@ impl BlobBuffer {
             Reverse(match label.kind == Kind::State {
                 // A short state costs the others little.
                 true if it.blob.pieces() <= SHORT_STATE => Kind::Replica.label(u64::MAX),
+                // Only one cell has the others, and every cell the state. Where it may come late, it takes what they leave.
+                true if self.budget.few_rovers > 0 && way == Way::Around => Kind::Results.label(0),
                 // A snapshot has its state with it.
                 true if self.budget.has_time_for_state && !has_snapshot => {
                     Kind::Announcement.label(u64::MAX)
