@@ -179,6 +179,8 @@ impl<F: Nor> Rover<F> {
         for heard in self.changes.take_heard(&mut self.node) {
             self.take(heard);
         }
+        // Its entry has waited for those, and may be saved only in this silence.
+        self.changes.follow(&mut self.node);
         (self.changes.committed()).inspect(|it| self.save_commit(it.epoch.serial));
         if !self.changes.awaits_epoch() && self.is_marked_awaited() {
             _ = self.store.commit([(AWAITED, &[][..])].into());

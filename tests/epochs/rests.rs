@@ -70,6 +70,22 @@ fn a_rover_that_is_away_as_a_rest_ends_learns_and_streams_every_run() {
 }
 
 #[test]
+fn a_rover_and_a_relay_that_have_missed_the_end_of_a_rest_take_part_in_their_first_run_back() {
+    let mut fleet = crate::field::in_the_field();
+    let last = fleet.play_every(4, 1);
+    let last = fleet.play_runs(4, last, 1)[0];
+    let away = [AWAY, ROVERS + 1];
+    fleet.stations.retain(|id, _| !away.contains(id));
+    let last = fleet.play_every(1, last);
+    let last = fleet.play_until(last + 1..last + 6, |run| run % 4 == 1);
+    away.into_iter().for_each(|id| fleet.start_station(id));
+    fleet.play_through(last + 1);
+    let result = fleet.result(AWAY, last + 1);
+    assert_eq!(result["sum"], 255);
+    assert_eq!(result["relays_down"], serde_json::json!([]));
+}
+
+#[test]
 fn an_addressee_gets_its_runs_to_confirm_an_order_however_long_the_period() {
     let mut fleet = Fleet::unprovisioned_huddle();
     fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "orders".into()]);

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use super::Node;
 use crate::basics::IS_SMALL;
+use crate::fence::access::Act;
 use crate::fence::timetable::Stage;
 use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
@@ -33,6 +34,10 @@ impl Node {
             || self.fleet.index_of(self.id).is_some() && timing.pledge(current).contains(&block);
         if self.is_held_off() || block != current && !is_pledged() {
             return None;
+        }
+        if self.resting_in.is_some() && timing.is_beacon(slot) {
+            let listening = vec![Act::Listen; timing.block(block).slots as usize];
+            return Some(Plan::of_rover(&listening));
         }
         let plan = match self.active()?.plan(block)? {
             Cow::Borrowed(it) => old.copy_of(it),

@@ -146,7 +146,7 @@ impl Node {
 
     /// Whether it would still take part in the run under way if it [went on](Self::succeed) in another epoch now.
     pub(crate) fn may_start_over(&self) -> bool {
-        self.active().is_some_and(|it| it.is_untouched())
+        self.resting_in.is_some() || self.active().is_some_and(|it| it.is_untouched())
     }
 
     /// Puts its entry off, or no longer. A disk that is busy with the old epoch's would be late with the new one's.
@@ -167,7 +167,7 @@ impl Node {
     ) -> Result<(), StoreError> {
         // An epoch that arrives late ends the run under way, unless the station can still play that in it.
         if self.may_start_over() {
-            (self.playing, self.starts_over) = (None, true);
+            (self.playing, self.resting_in, self.starts_over) = (None, None, true);
             self.endorsed.close(None, &mut self.account.saver);
         }
         self.close();
@@ -198,6 +198,7 @@ impl Node {
             playing: _,
             starts_over: _,
             awaits_beacon,
+            resting_in: _,
             standby_replica: _,
             proposal_saved: _,
             is_save_due: _,
@@ -294,6 +295,7 @@ impl Node {
             carrier: _,
             discards: _,
             awaits_beacon: _,
+            resting_in: _,
             playing: _,
             numbering: _,
             rests_noted_in: _,

@@ -76,6 +76,8 @@ pub struct Node {
     starts_over: bool,
     /// Whether it puts off its entry, since the beacon may have it enter in another epoch.
     awaits_beacon: bool,
+    /// A number that its own epoch rests in, while it waits so. A later epoch may play it.
+    resting_in: Option<Run>,
     /// That of a [`Handback`](crate::Handback), until the node is in its epoch.
     standby_replica: Option<(u32, Vec<u8>)>,
     /// When this start may go on the air, once it has read a clock.
@@ -153,6 +155,7 @@ impl Node {
             playing: None,
             starts_over: false,
             awaits_beacon: false,
+            resting_in: None,
             standby_replica: None,
             held_off_until: None,
             proposal_saved: None,

@@ -40,9 +40,7 @@ impl Node {
         // An epoch's clock begins at the deadline of the number before its first run.
         let plays = !may_have_outcome && run >= self.fleet.link().start.run;
         if plays && !self.fleet.plays(run) {
-            if self.fleet.is_rover(self.id) {
-                self.account.skip(run);
-            }
+            self.resting_in = Some(run);
         } else if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
             // New hardware seeks all that its id has missed, which only its row can tell.
             let last_counted = log.gaps.last().and_then(|it| it.row.run);
@@ -56,10 +54,21 @@ impl Node {
 
     pub(super) fn play(&mut self, slot: Slot) {
         if slot >= self.fleet.timing().cutoff_slot {
-            self.close();
-        } else if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
+            return self.close();
+        }
+        self.awaits_beacon &= Some(slot) <= self.fleet.timing().last_slot_to_enter();
+        if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
             carrier.advance(slot);
             self.take_part();
+        } else if !self.awaits_beacon {
+            self.rest();
+        }
+    }
+
+    /// Steps through a number that has turned out to be a rest's.
+    fn rest(&mut self) {
+        if let Some(run) = (self.resting_in.take()).filter(|_| self.fleet.is_rover(self.id)) {
+            self.account.skip(run);
         }
     }
 
@@ -91,6 +100,7 @@ impl Node {
 
     /// Freezes the run, settles its proposal, and saves a rover's outcome.
     pub(super) fn close(&mut self) {
+        self.rest();
         // A commit is told only once it is saved, and this disk would not save it by the deadline.
         let is_disk_late = self.playing.is_some_and(|run| self.is_disk_late(run));
         if self.fleet.index_of(self.id).is_some() {

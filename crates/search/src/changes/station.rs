@@ -197,7 +197,7 @@ impl Station {
     pub fn plan(&mut self, run: Run, block: &Block) -> Option<Plan> {
         let node = self.host.running().filter(|it| it.time().is_some())?;
         if !self.identity.in_force.epoch.fleet.plays(run) {
-            return None;
+            return node.plan(block.index);
         } else if self.changes.is_shut_out(run) || self.changes.awaits_epoch() {
             return Some(listening(block));
         }

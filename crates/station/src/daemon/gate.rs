@@ -161,8 +161,10 @@ impl Gate {
         self.bad_fix = draws.fault_of(fix);
         // New hardware that waits for its first run may hear that the fleet has gone further.
         let is_early = run < draws.identity.first_run();
+        // In a rest a carrier has a plan only to hear whether a later epoch has ended that.
         let plays = draws.identity.card.roster.lost_cover().is_none()
-            && draws.identity.fleet.plays(run)
+            && (draws.identity.fleet.plays(run)
+                || carrier.is_some() && layout.kind == PhaseKind::Beacon)
             && (!is_early || layout.kind == PhaseKind::Beacon);
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
