@@ -36,3 +36,5 @@ The search's storms still fall short: 39 of 43 such rovers are members with no f
 | A fence | 1 of 74 | 10 of 84 | 8 of 80 | 5 of 47 | 20 of 144 |
 
 So with no fence nearly all lie beyond what a claim names. On a fence a third start fares no better than a sixth, and that is not traced.
+
+**Traced since.** In 100 fenced seeds, the rovers that missed a calm run beside a full claim had been through four starts or more with no commit, mostly because the whole fleet lost power again and again. The row's writer was the oldest of them, and the claim names the latest two. That cannot be mended in a fixed room: the drafter must tell each earlier start's salt from a copy's, which takes its 31 bits. To leave out starts that never heard an invitation would help a rover that is switched on and off out of reach, but not these, which were killed in mid-run. It was not built.

@@ -69,8 +69,6 @@ struct FenceVotes {
     held: BTreeMap<StationId, Run>,
     /// The last two that were owed and committed. New voters have taken over after two.
     commits: [Run; 2],
-    /// The last run that would have been owed, had any relay kept its store.
-    fetched_in: Option<Run>,
 }
 
 impl FenceVotes {
@@ -79,18 +77,7 @@ impl FenceVotes {
         let since = facts.epoch(self.commits[0]).map_or(0, |it| it.run);
         let electorates = facts.epochs.range(since..=run).map(|it| &it.1.voters);
         let debts = electorates.map(|it| self.debt(facts, run, it, part, rovers));
-        let mut debt = debts.min().unwrap_or(Debt::Nothing);
-        // If every relay has lost its store beside a run that failed, fetching a rover's snapshot can take one run.
-        let has_lost = |id: &StationId| {
-            let since = self.held.get(id).copied().max(self.fetched_in);
-            let runs = since.map_or(-1, |it| it as i64)..run as i64;
-            (facts.disk_losses(*id).iter()).any(|it| runs.contains(&it.struck.run))
-        };
-        let last_commit = facts.decisions.range(..=run).next_back();
-        let is_after_gap = last_commit.is_some_and(|it| it.0 + 1 < run);
-        if debt != Debt::Nothing && is_after_gap && part.iter().all(has_lost) {
-            (debt, self.fetched_in) = (Debt::Nothing, Some(run));
-        }
+        let debt = debts.min().unwrap_or(Debt::Nothing);
         // With no rover on, nobody tells of a commit.
         if facts.decisions.contains_key(&run) || debt != Debt::Nothing && rovers.is_empty() {
             self.held.extend(part.iter().map(|&id| (id, run)));

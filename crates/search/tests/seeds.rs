@@ -165,10 +165,9 @@ fn known_issue_a_guard_that_has_just_gone_deaf_costs_none_beside_other_ailing_re
     passes("--lasting --orders --runs 4 --cells", 25..26, &[]);
 }
 
-/// Every relay is put back late in run 9, and run 10 has no fault. The judge excuses that run.
+/// Every relay is put back late in run 9, and run 10 has no fault. The rovers of one cell have three snapshots.
 #[test]
-#[should_panic(expected = "run 10 only fetched a snapshot")]
-fn known_issue_a_fence_that_has_lost_every_store_commits_its_first_calm_run() {
+fn a_fence_that_has_lost_every_store_commits_its_first_calm_run() {
     let mut trial = trial("--cells --orders --epochs");
     (trial.seed, trial.trace) = (40, true);
     let trace = trial.play::<MemoryStore>().trace;

@@ -66,11 +66,12 @@ impl Entry {
 
     /// That of a sealed entry, in any run.
     pub fn worth_of(row: &[u8]) -> Option<u8> {
-        Some(
-            Entry::read(&[], Run::MAX, &mut BitReader::new(row))
-                .ok()?
-                .worth(),
-        )
+        Some(Entry::of_row(row)?.worth())
+    }
+
+    /// The open part of a sealed entry. Its runs compare only with those of another from the same run.
+    pub fn of_row(row: &[u8]) -> Option<Self> {
+        Entry::read(&[], Run::MAX, &mut BitReader::new(row)).ok()
     }
 
     /// How far the snapshot is behind `run`, and the commit behind the snapshot. Both are mostly 0.

@@ -119,6 +119,37 @@ fn relays_that_have_lost_a_run_do_not_outvote_those_that_hold_it() {
     }
 }
 
+/// The others in its cell offer an older one, and no entry has yet named the newest.
+#[test]
+fn the_first_run_after_an_outage_and_the_loss_of_every_store_takes_the_one_rover_s_newest_snapshot()
+{
+    for holder in 0..ROVERS {
+        let (mut sim, relays) = fence();
+        shift(&mut sim, holder..holder + 1);
+        add(&mut sim, holder, 5);
+        assert_eq!(census(&mut sim), Some([1, 1_005]));
+        each(&mut sim, &relays, Sim::cut_power);
+        (0..3).for_each(|_| _ = sim.play_run(&mut ()));
+        each(&mut sim, &relays, wipe);
+        shift(&mut sim, 0..ROVERS);
+        assert_eq!(census(&mut sim), Some([12, 1_005]), "rover {holder}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "has too few turns")]
+fn known_issue_it_takes_that_of_the_one_relay_that_has_kept_its_store() {
+    for place in 0..fence().1.len() {
+        let (mut sim, mut relays) = fence();
+        let keeper = relays.remove(place);
+        each(&mut sim, &relays, wipe);
+        assert!(
+            census(&mut sim).is_some(),
+            "relay {keeper} has too few turns"
+        );
+    }
+}
+
 #[test]
 fn a_rover_reports_a_run_that_images_of_every_relay_have_undone_overnight() {
     for (is_put_back, others) in [

@@ -1,9 +1,12 @@
 //! How a listener shares out the turns of its cell's blobs, by the urgency that each entry states.
 
 use alloc::vec::Vec;
+use core::ops::Range;
+
+use crate::fence::frames::Format;
 
 /// An urgency from here on is of urgent orders, and says how many pieces they have.
-pub(super) const REPEATED: u8 = 236;
+const REPEATED: u8 = 236;
 const UNHEARD: u8 = 244;
 const MOST_PIECES: usize = 8;
 
@@ -13,6 +16,12 @@ pub(super) const EVEN_TURNS: u32 = 0x5555_5555;
 
 /// Frames are lost, so each piece of an urgent order that no run has spread is sent so often, if there is time.
 pub(super) const COPIES: usize = 3;
+
+/// Those of a rover that would bring a snapshot, without orders and with them. Only urgent orders go before it.
+pub(super) fn of_snapshots(format: &Format) -> Range<u8> {
+    let end = u16::min(1 << format.urgency_bits(), REPEATED.into()) as u8;
+    end - 2..end
+}
 
 /// That of a rover whose urgent orders have so many `pieces`.
 pub(super) fn urgency(is_unheard: bool, pieces: usize) -> u8 {

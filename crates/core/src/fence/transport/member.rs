@@ -25,9 +25,6 @@ const RESULTS_SHIFT: u32 = 24;
 const UNHEARD_RUNS: u64 = 4;
 const MOST_UNHEARD: usize = 8;
 
-/// The grades of urgency that tell newer snapshots from older.
-const SNAPSHOT_GRADES: u64 = 2;
-
 /// The most urgent orders that a rover sends in one run.
 const MOST_URGENT: u64 = 8;
 
@@ -216,20 +213,15 @@ impl Member {
 
     /// How much it wants its cell's blobs, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, blob_buffer: &BlobBuffer) -> u8 {
-        let load = self.timetable.load();
-        // Of the rovers that would bring a snapshot, one with orders brings those too.
-        let order_bits = u32::from(load.bundle_len > 0);
-        let grades = 1 << self.timetable.format().urgency_bits();
-        let most = (u64::min(grades, grant::REPEATED.into()) >> order_bits) - 1;
-        let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
-        let age = self.run.saturating_sub((label.key as u32).into()) / self.fleet.rest();
+        let of_snapshot = u64::from(grant::of_snapshots(self.timetable.format()).start);
         let wait = u64::from(wait_of((label.key >> StationId::BITS) as u32));
         (match label.kind {
             Kind::Urgent => grant::urgency(self.is_unheard(), blob_buffer.urgent_pieces()).into(),
             // It has turns of its own.
             Kind::Announcement => 0,
-            Kind::Snapshot | Kind::Replica => graded(most - 2 - age.min(SNAPSHOT_GRADES - 1)),
-            Kind::Orders => (4 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
+            // Of the rovers that would bring one, one with orders brings those too.
+            Kind::Snapshot | Kind::Replica => of_snapshot + u64::from(self.bundle.is_some()),
+            Kind::Orders => (4 + wait).min(of_snapshot - 1),
             // Nearly all who have anything else have the state too.
             Kind::Results => 3,
             Kind::State => 2 - u64::from(self.is_stale),

@@ -1,13 +1,15 @@
 //! A listener's cell: its callers, its invitations, and the reservations that its echoes give.
 
+use super::super::grant;
 use super::context::Context;
 use super::naming::AcceptorList;
 use super::poll::Poll;
-use super::reservation_table::ReservationTable;
+use super::reservation_table::{ReservationTable, Want};
 use crate::fence::Index;
 use crate::fence::access::{CallRequest, RelayScheduler};
 use crate::fence::frames::{Call, CallRequests, Echo, Entry, Halves, Invitation, Sign};
 use crate::fence::timetable::Block;
+use crate::snapshot;
 
 /// The last echoes say who has the blobs. One alone might be lost.
 const GRANTING_ECHOES: usize = 2;
@@ -82,15 +84,22 @@ impl Cell {
         }
     }
 
-    pub fn admit(&mut self, rover: Sign, entry: &Entry) {
-        self.reservations
-            .hear(rover, entry.urgency, entry.announces);
+    pub fn admit(&mut self, context: &Context, rover: Sign, entry: &Entry) {
+        let brings_snapshot = grant::of_snapshots(context.format()).contains(&entry.urgency);
+        let want = Want {
+            urgency: entry.urgency,
+            announces: entry.announces,
+            snapshot: brings_snapshot
+                .then(|| snapshot::Entry::of_row(&entry.row)?.snapshot)
+                .flatten(),
+        };
+        self.reservations.hear(rover, want);
         self.fewest_halves[0] = self.fewest_halves[0].min(entry.halves);
         self.poll.note_heard(rover);
     }
 
     pub fn hear_knock(&mut self, rover: Sign) {
-        self.reservations.hear(rover, 0, false);
+        self.reservations.hear(rover, Want::default());
         self.poll.add(rover);
     }
 

@@ -539,7 +539,7 @@ impl Relay {
             Contest => {
                 let (rover, entry): (_, frames::Entry) = (rover?, frame.parse()?);
                 (self.gathering).add_entry(rover, &entry.row, entry.is_holder, entry.ask);
-                self.cell.admit(sign, &entry);
+                self.cell.admit(context, sign, &entry);
             }
             Blobs => {
                 let frames::CellBlob { blob } = frame.parse()?;

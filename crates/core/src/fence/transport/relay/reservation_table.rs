@@ -4,6 +4,7 @@
 use alloc::vec::Vec;
 
 use super::super::grant;
+use crate::chain::Version;
 use crate::fence::frames::{Admission, ECHOED, Sign};
 
 #[derive(Clone, Hash)]
@@ -17,11 +18,18 @@ pub(super) struct ReservationTable {
 #[derive(Clone, Hash)]
 struct Admitted {
     sign: Sign,
-    /// How much it wants the blobs.
-    urgency: u8,
-    announces: bool,
+    want: Want,
     /// Since it was last heard.
     echoes: u32,
+}
+
+/// What a rover wants the blobs for.
+#[derive(Clone, Copy, Default, Hash)]
+pub(super) struct Want {
+    pub urgency: u8,
+    pub announces: bool,
+    /// The one that it would bring.
+    pub snapshot: Option<Version>,
 }
 
 impl ReservationTable {
@@ -47,19 +55,17 @@ impl ReservationTable {
     pub fn expect(&mut self, sign: Sign) {
         self.admitted.push(Admitted {
             sign,
-            urgency: 0,
-            announces: false,
+            want: Want::default(),
             echoes: 1,
         });
     }
 
-    pub fn hear(&mut self, sign: Sign, urgency: u8, announces: bool) {
+    pub fn hear(&mut self, sign: Sign, want: Want) {
         match self.admitted.iter_mut().find(|it| it.sign == sign) {
             Some(known) => known.echoes = 0,
             None => self.admitted.push(Admitted {
                 sign,
-                urgency,
-                announces,
+                want,
                 echoes: 0,
             }),
         }
@@ -69,8 +75,14 @@ impl ReservationTable {
     pub fn grant(&mut self, turns: usize) {
         if self.granted.is_empty() {
             let given = &self.admitted[..self.given()];
-            let urgencies = Vec::from_iter(given.iter().map(|it| it.urgency));
-            let announcer = given.iter().position(|it| it.announces);
+            // The acceptors can build on no snapshot while an entry names a newer one.
+            let newest = given.iter().filter_map(|it| it.want.snapshot).max();
+            let urgency = |it: &Admitted| match it.want.snapshot {
+                Some(own) if Some(own) < newest => 0,
+                _ => it.want.urgency,
+            };
+            let urgencies = Vec::from_iter(given.iter().map(urgency));
+            let announcer = given.iter().position(|it| it.want.announces);
             self.granted = grant::cycle(&urgencies, announcer, turns);
         }
     }
@@ -95,7 +107,7 @@ impl ReservationTable {
 
     fn due(&self) -> Vec<usize> {
         let mut places = Vec::from_iter(0..self.admitted.len());
-        places.sort_by_key(|&it| (!self.admitted[it].announces, self.admitted[it].echoes));
+        places.sort_by_key(|&it| (!self.admitted[it].want.announces, self.admitted[it].echoes));
         places.truncate(ECHOED);
         places
     }
@@ -106,7 +118,11 @@ impl ReservationTable {
 fn blobs_stay_with_the_reservation_that_they_were_given_to() {
     let mut reservation_table = ReservationTable::new(2);
     for number in [0, 1] {
-        reservation_table.hear(Sign::new(number, 2, 0), 1 + number as u8, false);
+        let want = Want {
+            urgency: 1 + number as u8,
+            ..Want::default()
+        };
+        reservation_table.hear(Sign::new(number, 2, 0), want);
         reservation_table.grant(1);
         assert_eq!(
             reservation_table.granted,
