@@ -5,8 +5,9 @@
 //! listeners cannot find an even one.
 
 use std::iter::zip;
+use std::ops::Add;
 
-use geo::{BoundingRect, Coord, LineString};
+use geo::{BoundingRect, Coord, LineString, Vector2DOps};
 
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
@@ -25,6 +26,9 @@ const TURNS: usize = 100;
 /// The longest pull of a listener's edge as a share of the blur, and the share of the way to its floor's middle.
 const PULLS: [f64; 2] = [0.4, 0.15];
 
+/// The least length of the mean way from a dead end to the floor round it. On a straight rim it is 2/π.
+const ONE_SIDED: f64 = 0.75;
+
 pub(super) struct Spacing<'a> {
     terrain: &'a Terrain,
     invite_m: f64,
@@ -32,6 +36,8 @@ pub(super) struct Spacing<'a> {
     samples: Vec<Vec<Coord>>,
     /// Places of the floor, each with the share of one cell that it takes up.
     needs: Vec<(Coord, f64)>,
+    /// Crews camp there, and a row that was only even would give them one listener. So one stands at each.
+    dead_ends: Vec<Coord>,
 }
 
 impl<'a> Spacing<'a> {
@@ -48,6 +54,7 @@ impl<'a> Spacing<'a> {
         let near = within(floor(), floor().enumerate(), invite_m);
         Spacing {
             needs: zip(floor(), near.iter().map(|it| 1.0 / it.len() as f64)).collect(),
+            dead_ends: dead_ends(&samples, invite_m),
             terrain,
             invite_m,
             down_share: down_share.max(0.05),
@@ -74,6 +81,12 @@ impl<'a> Spacing<'a> {
         let mut needs = Vec::from_iter(self.needs.iter().map(|it| (it.0, it.1 / invite_m(it.0))));
         let mut places = Vec::new();
         share_out(&mut needs, count, &mut places);
+        let nearest = |&end: &Coord| {
+            let away_m = |it: &usize| apart_m(places[*it], end);
+            let nth = (0..places.len()).min_by(|a, b| away_m(a).total_cmp(&away_m(b)))?;
+            Some((nth, self.terrain.footing(end)))
+        };
+        let pinned = Vec::from_iter(self.dead_ends.iter().filter_map(nearest));
         let invites_m = Vec::from_iter(places.iter().copied().map(invite_m));
         let mut steps = vec![Coord::zero(); places.len()];
         for turn in 0..TURNS {
@@ -83,6 +96,7 @@ impl<'a> Spacing<'a> {
                 *step = *step * MOMENTUM + pull * haste * haste;
                 *at = self.terrain.footing(*at + *step);
             }
+            pinned.iter().for_each(|&(nth, at)| places[nth] = at);
         }
         places
     }
@@ -126,6 +140,25 @@ impl<'a> Spacing<'a> {
         };
         zip(zip(places, invites_m), &cells).map(pull).collect()
     }
+}
+
+/// The middle of each patch that has all the floor near it on one side.
+fn dead_ends(samples: &[Vec<Coord>], invite_m: f64) -> Vec<Coord> {
+    let (floor, places) = (&samples[0], || samples.iter().flatten().copied());
+    let around = within(places(), floor.iter().copied().enumerate(), 2.0 * invite_m);
+    let is_one_sided = |(at, around): &(Coord, Vec<usize>)| {
+        let ways = around
+            .iter()
+            .filter_map(|&it| (floor[it] - *at).try_normalize());
+        ways.fold(Coord::zero(), Coord::add).magnitude() > ONE_SIDED * around.len() as f64
+    };
+    let mut left = Vec::from_iter(zip(places(), around).filter(is_one_sided).map(|it| it.0));
+    let mut ends = Vec::new();
+    while let Some(&first) = left.first() {
+        let patch = Vec::from_iter(left.extract_if(.., |it| apart_m(*it, first) < invite_m));
+        ends.push(patch.iter().copied().fold(Coord::zero(), Coord::add) / patch.len() as f64);
+    }
+    ends
 }
 
 /// Halves the floor across its longer side, until each part needs one of `count` listeners.
