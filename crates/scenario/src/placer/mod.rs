@@ -25,6 +25,7 @@ mod forecast;
 mod kit;
 mod odds;
 mod partings;
+mod pruning;
 mod search;
 mod spacing;
 mod terrain;
@@ -48,29 +49,11 @@ pub use self::trial::{Disaster, Trial, Unserved, Verdict};
 /// stations cut the loss to a third.
 const SMALL_FLOOR: f64 = 16.0;
 
-/// With 800 rovers, 200 relays fill the 1,000 stations that a fleet should fit. Two searches differ by about three
-/// relays, so a fence that is just over is searched for again.
-const JUST_TOO_MANY: std::ops::Range<usize> = 201..206;
-const SEARCHES: u64 = 4;
-
 impl Terrain {
     /// Lays a new fence. If the aim cannot be met, this is the nearest that was found.
     pub fn lay(&self, design: Design, aim: &Aim) -> Result<Laid> {
         self.check(design, aim)?;
-        let mut best = self.search(design, aim, 0)?;
-        for seed in 1..SEARCHES {
-            if JUST_TOO_MANY.contains(&best.fence.stations.len()) {
-                let other = self.search(design, aim, seed)?;
-                if other.meets_aim && other.fence.stations.len() < best.fence.stations.len() {
-                    best = other;
-                }
-            }
-        }
-        Ok(best)
-    }
-
-    fn search(&self, design: Design, aim: &Aim, seed: u64) -> Result<Laid> {
-        let search = Search::new(self, design, aim, &[], seed);
+        let search = Search::new(self, design, aim, &[]);
 
         let mut colours = *aim.colours.start();
         let mut best = search.drafted(colours);
@@ -95,7 +78,7 @@ impl Terrain {
     pub fn mend(&self, fence: &Fence, aim: &Aim) -> Result<Laid> {
         fence.validate()?;
         self.check(fence.design, aim)?;
-        Search::new(self, fence.design, aim, &fence.stations, 0).finish()
+        Search::new(self, fence.design, aim, &fence.stations).finish()
     }
 
     /// The share of this floor that a fence may lose while the aim's share of it is down.
