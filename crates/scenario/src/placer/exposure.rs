@@ -138,33 +138,16 @@ impl Terrain {
     }
 
     fn thinnest(&self, fence: &Fence, hearing: f64) -> Vec<Thinnest> {
-        let cell = |(nth, rovers): (usize, Vec<_>)| thinnest(fence, nth as Index, &rovers, hearing);
-        let cells = self.rovers_near(fence).into_par_iter();
-        cells.enumerate().filter_map(cell).collect()
-    }
-
-    /// The places of the floor that are tried within a rover's range of each station.
-    pub(super) fn rovers_near(&self, fence: &Fence) -> Vec<Vec<Coord>> {
         let rovers = self.inside(PITCH * fence.design.range_m, 0);
         let places = fence.stations.iter().map(|it| coord(it.place()));
         let numbered = rovers.iter().copied().enumerate();
         let near = within(places, numbered, fence.design.range_m);
-        let places = |near: Vec<usize>| Vec::from_iter(near.into_iter().map(|it| rovers[it]));
-        near.into_iter().map(places).collect()
+        let cell = |(nth, near): (usize, Vec<usize>)| {
+            let rovers = Vec::from_iter(near.into_iter().map(|it| rovers[it]));
+            thinnest(fence, nth as Index, &rovers, hearing)
+        };
+        near.into_par_iter().enumerate().filter_map(cell).collect()
     }
-}
-
-/// The [`risk`] of a cell that lacks one cover.
-pub(super) const THIN_RISK: f64 = 1.0 / FAILING;
-
-/// How often lost power would expose deaf posts by one cell. Each way counts 1 if the cell has just enough covers.
-pub(super) fn risk(fence: &Fence, listener: Index, rovers: &[Coord]) -> f64 {
-    let of = |(hearing, too_few): (f64, [usize; 2])| {
-        let failures = thinnest(fence, listener, rovers, hearing)?.failures;
-        let times = |kind: usize| chance(failures[kind]) / chance(too_few[kind] + 1);
-        Some(times(BARED) + times(ALONE))
-    };
-    SHIELDED.into_iter().filter_map(of).sum()
 }
 
 /// The chance that so many given relays fail in one run.

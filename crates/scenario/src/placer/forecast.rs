@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use geo::Coord;
 use quiet_mesh_core::fence::{Design, REMOTE, ROLL, SPARE_CALLERS};
-use rand::Rng;
 use wide::f32x8;
 
 use super::TOLERANCE;
@@ -160,7 +159,7 @@ impl Forecast {
     }
 
     /// How far a station may move from where this forecast found it.
-    fn leash_m(&self, station: usize) -> f64 {
+    pub(super) fn leash_m(&self, station: usize) -> f64 {
         LEASHES[usize::from(self.spots[station].colour.is_none())] * self.design.range_m
     }
 
@@ -224,17 +223,6 @@ impl Forecast {
                 *stake_m2 * partings.change(station, new, (most_m2 - change_m2) / *stake_m2);
         }
         change_m2
-    }
-
-    /// Takes a station away, or puts it up, and returns the cost.
-    pub(super) fn toggle(&mut self, station: usize) -> f64 {
-        self.change(station, self.spots[station].toggled(), f64::INFINITY)
-    }
-
-    /// Draws the longest that a move of a station is to be.
-    pub(super) fn stride_m(&self, station: usize, rng: &mut impl Rng) -> f64 {
-        let share = self.spots[station].colour.map_or(0.85, |_| 0.5);
-        share * rng.random_range(0.2..1.0) * self.leash_m(station)
     }
 
     /// Takes back the last change.

@@ -25,7 +25,6 @@ mod forecast;
 mod kit;
 mod odds;
 mod partings;
-mod pruning;
 mod search;
 mod spacing;
 mod terrain;

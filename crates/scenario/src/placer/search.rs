@@ -18,7 +18,6 @@ use super::exposure::is_shielded;
 use super::forecast::Forecast;
 use super::odds::Odds;
 use super::partings::Partings;
-use super::pruning::Pruning;
 use super::spacing::Spacing;
 use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
@@ -178,8 +177,8 @@ impl<'a> Search<'a> {
             }
             let (mut forecast, share_m2) =
                 (self.wary_forecast(self.spots.clone()), self.share_m2());
-            let price_m2 =
-                self.listener_m2(&forecast) * if self.setting.in_pairs { 2.0 } else { 1.0 };
+            let price_m2 = forecast.listener_m2().clamp(share_m2, DEAREST * share_m2);
+            let price_m2 = price_m2 * if self.setting.in_pairs { 2.0 } else { 1.0 };
             self.thin(&mut forecast, self.guards(), price_m2, f64::INFINITY);
             self.spots = forecast.standing();
             self.spots = self.thickened(forecast, price_m2, 0.0).standing();
@@ -244,7 +243,7 @@ impl<'a> Search<'a> {
         let mut kept: Option<(bool, Fence, Verdict)> = None;
         let mut shortfalls = 0;
         for attempt in 0..8 {
-            let has_gaps = self.close_gaps() || self.shield() | self.prune() && self.close_gaps();
+            let has_gaps = self.close_gaps() || self.shield() && self.close_gaps();
             let fence = self.fence();
             let verdict = self.verdict(&fence, 1);
             let spent = (1.0 - verdict.served_share) / self.allowed_share;
@@ -397,35 +396,6 @@ impl<'a> Search<'a> {
         self.spots.len() > before
     }
 
-    /// Takes the guards out of a new fence that win less than a listener would, and that no deaf post needs.
-    /// Returns whether it did.
-    fn prune(&mut self) -> bool {
-        let (design, before) = (self.setting.design, self.spots.len());
-        if !self.standing.is_empty() || !is_shielded(&design) {
-            return false;
-        }
-        self.spots.sort_by_key(|it| it.colour.is_none());
-        let mut forecast = self.forecast_with_disasters(self.spots.clone(), 0.0);
-        let (worth_m2, guards) = (self.listener_m2(&forecast), self.guards());
-        let prices = cheapest(&mut forecast, guards.clone(), guards.len());
-        let mut pruning = Pruning::new(&self.servable, design, forecast, &guards);
-        for (_, guard) in prices.into_iter().filter(|it| it.0 < worth_m2) {
-            pruning.try_without(guard, worth_m2, &mut self.rng);
-        }
-        self.spots = pruning.standing();
-        let has_pruned = self.spots.len() < before;
-        // Pruning knows nothing of the ends of rows, or of the guards that join pieces.
-        if has_pruned {
-            self.shield();
-        }
-        has_pruned
-    }
-
-    /// What one more listener is taken to win.
-    fn listener_m2(&self, forecast: &Forecast) -> f64 {
-        (forecast.listener_m2()).clamp(self.share_m2(), DEAREST * self.share_m2())
-    }
-
     /// A listener at `at`, in the colour that is freest there.
     fn listener(&self, at: Coord) -> Spot {
         let others = (self.spots.iter()).filter_map(|it| Some((it.colour?, apart_m(it.at, at))));
@@ -449,13 +419,9 @@ impl<'a> Search<'a> {
 
     /// A forecast that also weighs the aim's disasters, at places all along the floor.
     fn wary_forecast(&mut self, spots: Vec<Spot>) -> Forecast {
-        self.forecast_with_disasters(spots, THIN * self.share_m2())
-    }
-
-    fn forecast_with_disasters(&mut self, spots: Vec<Spot>, thin_m2: f64) -> Forecast {
         self.samples.rotate_left(1);
         let setting = Setting {
-            thin_m2,
+            thin_m2: THIN * self.share_m2(),
             ..self.setting
         };
         let mut forecast = Forecast::new(setting, spots, self.samples[0].1.clone());
@@ -495,7 +461,12 @@ impl<'a> Search<'a> {
     fn shake(&mut self, forecast: &mut Forecast, stations: Vec<usize>, heat_m2: f64) {
         for station in stations {
             let spot = forecast.spots()[station];
-            let at = spot.at + offset(forecast.stride_m(station, &mut self.rng), &mut self.rng);
+            let stride = spot.colour.map_or(0.85, |_| 0.5);
+            let at = spot.at
+                + offset(
+                    stride * self.rng.random_range(0.2..1.0) * forecast.leash_m(station),
+                    &mut self.rng,
+                );
             if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
                 continue;
             }
@@ -527,7 +498,7 @@ impl<'a> Search<'a> {
         let most = forecast.spots().len().div_ceil(10);
         for (price_m2, station) in cheapest(forecast, stations, most) {
             // It may have become dearer, because a neighbour has gone.
-            let cost_m2 = forecast.toggle(station);
+            let cost_m2 = toggle(forecast, station);
             if cost_m2 > spare_m2.min(worth_m2) || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
                 forecast.undo();
             } else {
@@ -564,7 +535,7 @@ impl<'a> Search<'a> {
         let mut forecast = self.wary_forecast(spots);
         let most = count.div_ceil(10).max(4);
         for (price_m2, station) in cheapest(&mut forecast, candidates, most) {
-            let gain_m2 = -forecast.toggle(station);
+            let gain_m2 = -toggle(&mut forecast, station);
             let worth_m2 = if over_m2 > 0.0 {
                 self.share_m2()
             } else {
@@ -580,10 +551,15 @@ impl<'a> Search<'a> {
     }
 }
 
+/// Takes a station away, or puts it up, and returns the cost.
+fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
+    forecast.change(station, forecast.spots()[station].toggled(), f64::INFINITY)
+}
+
 /// The `most` of `stations` that cost least to toggle alone, with those costs.
 fn cheapest(forecast: &mut Forecast, stations: Vec<usize>, most: usize) -> Vec<(f64, usize)> {
     let mut prices = Vec::from_iter(stations.into_iter().map(|station| {
-        let price_m2 = forecast.toggle(station);
+        let price_m2 = toggle(forecast, station);
         forecast.undo();
         (price_m2, station)
     }));
