@@ -1,12 +1,17 @@
 //! How often relays that lose power in mid-run would bare the best-placed posts, on flat ground.
 
+use std::iter::zip;
+
 use geo::{Coord, Vector2DOps};
 use quiet_mesh_core::Place;
 use quiet_mesh_core::fence::{Design, Fence, Index, Step};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rayon::prelude::*;
 
+use super::TOLERANCE;
 use super::terrain::{Terrain, apart_m, within};
-use super::trial::open_near;
+use super::trial::{as_laid, open_near};
 use crate::geometry::{coord, place};
 
 /// The brief's rival, and the share of the relays that fail in each run once all have answered.
@@ -24,6 +29,9 @@ pub(super) const SHIELDED: [(f64, [usize; 2]); 2] = [(0.9, [1, 3]), (0.8, [1, 2]
 
 /// A crew's few metres may leave one cell thinner than that. A fence is exposed once it is worth so many.
 const THIN_CELLS: f64 = 1.6;
+
+/// The times that the ends of a fence are laid on trial. A flaw that one crew in eight would meet is then found nine times in ten.
+const LAYINGS: usize = 16;
 
 /// The times in 300 runs that an ordinary post may be bared. More would tell two meshes apart in over 55% of seasons.
 const MOST_BARED: f64 = 0.1;
@@ -58,7 +66,7 @@ pub struct Leak {
 impl Terrain {
     /// For posts that hear the share `hearing` of a rover's range.
     pub fn exposure(&self, fence: &Fence, hearing: f64) -> Exposure {
-        let mut cells = self.thinnest(fence, hearing);
+        let mut cells = cells(fence, &self.rovers_near(fence), hearing);
         let [bared, alone] = [BARED, ALONE].map(|kind| times(&mut cells, kind));
         Exposure { bared, alone }
     }
@@ -67,10 +75,11 @@ impl Terrain {
     /// margin of its own, so the paths are the survey's.
     pub fn leak(&self, fence: &Fence) -> Option<Leak> {
         let flat = Fence::new(fence.design, fence.stations.clone());
+        let rovers = self.rovers_near(&flat);
         let deaf = SHIELDED
             .map(|(hearing, too_few)| (hearing, ALONE, THIN_CELLS * RUNS * chance(too_few[ALONE])));
         let leak = |(hearing, kind, limit): (f64, usize, f64)| {
-            let mut cells = self.thinnest(&flat, hearing);
+            let mut cells = cells(&flat, &rovers, hearing);
             let times = times(&mut cells, kind);
             let fewest = cells.first()?.failures[kind];
             let thinnest = cells.iter().take_while(|it| it.failures[kind] == fewest);
@@ -86,10 +95,31 @@ impl Terrain {
     }
 
     /// A guard behind each post that would hear rovers once too few relays lose power.
-    pub(super) fn shields(&self, fence: &Fence) -> Vec<Coord> {
+    ///
+    /// Beyond the `ends` of a row all covers come from one side, so one that is a step shorter bares a post. There the
+    /// fence is also tried as a crew might lay it.
+    pub(super) fn shields(&self, fence: &Fence, ends: &[Coord]) -> Vec<Coord> {
+        let (range_m, mut rovers) = (fence.design.range_m, self.rovers_near(fence));
+        let guards = self.shields_for(fence, &rovers);
+        if !guards.is_empty() {
+            return guards;
+        }
+        for (station, rovers) in zip(&fence.stations, &mut rovers) {
+            let is_far = |&end: &Coord| apart_m(end, coord(station.place())) > 2.0 * range_m;
+            if ends.iter().all(is_far) {
+                rovers.clear();
+            }
+        }
+        let rng = &mut StdRng::seed_from_u64(0);
+        let layings = (0..LAYINGS).map(|_| as_laid(fence, TOLERANCE * range_m, rng));
+        let mut guards = layings.map(|it| self.shields_for(&it, &rovers));
+        guards.find(|it| !it.is_empty()).unwrap_or_default()
+    }
+
+    fn shields_for(&self, fence: &Fence, rovers: &[Vec<Coord>]) -> Vec<Coord> {
         let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
         for (hearing, too_few) in SHIELDED.into_iter().filter(|_| is_shielded(&fence.design)) {
-            let cells = self.thinnest(fence, hearing);
+            let cells = cells(fence, rovers, hearing);
             for (it, nth) in cells.iter().flat_map(|it| [(it, BARED), (it, ALONE)]) {
                 let post = it.posts[nth];
                 // A guard on the listener's own spot would cover nothing.
@@ -137,17 +167,22 @@ impl Terrain {
         guards
     }
 
-    fn thinnest(&self, fence: &Fence, hearing: f64) -> Vec<Thinnest> {
+    /// The places of the floor that are tried within a rover's range of each station.
+    fn rovers_near(&self, fence: &Fence) -> Vec<Vec<Coord>> {
         let rovers = self.inside(PITCH * fence.design.range_m, 0);
         let places = fence.stations.iter().map(|it| coord(it.place()));
         let numbered = rovers.iter().copied().enumerate();
         let near = within(places, numbered, fence.design.range_m);
-        let cell = |(nth, near): (usize, Vec<usize>)| {
-            let rovers = Vec::from_iter(near.into_iter().map(|it| rovers[it]));
-            thinnest(fence, nth as Index, &rovers, hearing)
-        };
-        near.into_par_iter().enumerate().filter_map(cell).collect()
+        let places = |near: Vec<usize>| Vec::from_iter(near.into_iter().map(|it| rovers[it]));
+        near.into_iter().map(places).collect()
     }
+}
+
+/// The thinnest posts of each cell that has `rovers`.
+fn cells(fence: &Fence, rovers: &[Vec<Coord>], hearing: f64) -> Vec<Thinnest> {
+    let cell = |(nth, rovers): (usize, &Vec<_>)| thinnest(fence, nth as Index, rovers, hearing);
+    let manned = rovers.par_iter().enumerate().filter(|it| !it.1.is_empty());
+    manned.filter_map(cell).collect()
 }
 
 /// The chance that so many given relays fail in one run.

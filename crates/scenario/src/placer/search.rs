@@ -384,7 +384,7 @@ impl<'a> Search<'a> {
         let before = self.spots.len();
         for _ in 0..12 {
             let fence = self.fence();
-            let mut guards = self.servable.shields(&fence);
+            let mut guards = self.servable.shields(&fence, &self.spacing.dead_ends);
             if guards.is_empty() {
                 guards = self.servable.backstops(&fence);
             }

@@ -37,7 +37,7 @@ pub(super) struct Spacing<'a> {
     /// Places of the floor, each with the share of one cell that it takes up.
     needs: Vec<(Coord, f64)>,
     /// Crews camp there, and a row that was only even would give them one listener. So one stands at each.
-    dead_ends: Vec<Coord>,
+    pub(super) dead_ends: Vec<Coord>,
 }
 
 impl<'a> Spacing<'a> {

@@ -90,6 +90,16 @@ pub(super) fn open_near(fence: &Fence, listener: Index, open: &[Index]) -> Vec<I
     open.iter().copied().filter(is_near).collect()
 }
 
+/// The fence with each station up to `within_m` from its place.
+pub(super) fn as_laid(planned: &Fence, within_m: f64, rng: &mut StdRng) -> Fence {
+    let mut fence = planned.clone();
+    for it in &mut fence.stations {
+        let laid = coord(it.place()) + offset(within_m, rng);
+        *it = Station::new(it.id, place(laid), it.colour);
+    }
+    fence
+}
+
 /// Each listener's cell, by its place in the fence.
 fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
     let of_colour = |colour| {
@@ -152,11 +162,7 @@ impl Terrain {
     /// The sums of a verdict's figures over one laying's draws.
     fn try_laying(&self, planned: &Fence, trial: &Trial, nth: usize) -> [f64; 3] {
         let rng = &mut StdRng::seed_from_u64(trial.seed << 32 | nth as u64);
-        let mut fence = planned.clone();
-        for it in &mut fence.stations {
-            let laid = coord(it.place()) + offset(trial.laid_within_m, rng);
-            *it = Station::new(it.id, place(laid), it.colour);
-        }
+        let fence = as_laid(planned, trial.laid_within_m, rng);
         let places = Vec::from_iter(fence.stations.iter().map(|it| coord(it.place())));
         let all = || places.iter().copied();
         let links = within(all(), all().enumerate(), fence.design.reach_m);
