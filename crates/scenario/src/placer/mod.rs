@@ -33,6 +33,7 @@ mod trial;
 use anyhow::{Result, ensure};
 use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
+use rayon::prelude::*;
 
 pub use self::aim::{Aim, Laid, TOLERANCE};
 pub(crate) use self::bridges::{JOINED, STRIDE};
@@ -48,11 +49,27 @@ pub use self::trial::{Disaster, Trial, Unserved, Verdict};
 /// stations cut the loss to a third.
 const SMALL_FLOOR: f64 = 16.0;
 
+/// Two searches differ by about three relays in 200, so several are made side by side.
+const SEARCHES: u64 = 4;
+
 impl Terrain {
     /// Lays a new fence. If the aim cannot be met, this is the nearest that was found.
     pub fn lay(&self, design: Design, aim: &Aim) -> Result<Laid> {
         self.check(design, aim)?;
-        let search = Search::new(self, design, aim, &[]);
+        let search = |seed| self.search(design, aim, seed);
+        let found = Vec::from_par_iter((0..SEARCHES).into_par_iter().map(search));
+        let rank = |it: &Result<Laid>| match it {
+            Ok(it) if it.meets_aim => it.fence.stations.len(),
+            _ => usize::MAX,
+        };
+        found
+            .into_iter()
+            .min_by_key(rank)
+            .expect("there is a search")
+    }
+
+    fn search(&self, design: Design, aim: &Aim, seed: u64) -> Result<Laid> {
+        let search = Search::new(self, design, aim, &[], seed);
 
         let mut colours = *aim.colours.start();
         let mut best = search.drafted(colours);
@@ -77,7 +94,7 @@ impl Terrain {
     pub fn mend(&self, fence: &Fence, aim: &Aim) -> Result<Laid> {
         fence.validate()?;
         self.check(fence.design, aim)?;
-        Search::new(self, fence.design, aim, &fence.stations).finish()
+        Search::new(self, fence.design, aim, &fence.stations, 0).finish()
     }
 
     /// The share of this floor that a fence may lose while the aim's share of it is down.

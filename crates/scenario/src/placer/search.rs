@@ -71,6 +71,7 @@ impl<'a> Search<'a> {
         design: Design,
         aim: &'a Aim,
         standing: &'a [Station],
+        seed: u64,
     ) -> Self {
         let servable = Rc::new(terrain.within_reach(design.range_m));
         let samples = |turn| tiled(servable.samples(PITCH * design.range_m, turn));
@@ -98,7 +99,7 @@ impl<'a> Search<'a> {
             servable,
             bias: 1.0,
             backstops: Vec::new(),
-            rng: StdRng::seed_from_u64(0),
+            rng: StdRng::seed_from_u64(seed),
         }
     }
 
