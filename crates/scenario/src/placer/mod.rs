@@ -49,7 +49,7 @@ pub use self::trial::{Disaster, Trial, Unserved, Verdict};
 /// stations cut the loss to a third.
 const SMALL_FLOOR: f64 = 16.0;
 
-/// Two searches differ by about three relays in 200, so several are made side by side.
+/// Two searches differ by about three relays in 200, so several are made side by side. A small floor would gain too little.
 const SEARCHES: u64 = 4;
 
 impl Terrain {
@@ -57,7 +57,9 @@ impl Terrain {
     pub fn lay(&self, design: Design, aim: &Aim) -> Result<Laid> {
         self.check(design, aim)?;
         let search = |seed| self.search(design, aim, seed);
-        let found = Vec::from_par_iter((0..SEARCHES).into_par_iter().map(search));
+        let is_small = self.size(design.range_m) < 1.0;
+        let searches = if is_small { 1 } else { SEARCHES };
+        let found = Vec::from_par_iter((0..searches).into_par_iter().map(search));
         let rank = |it: &Result<Laid>| match it {
             Ok(it) if it.meets_aim => it.fence.stations.len(),
             _ => usize::MAX,
@@ -99,8 +101,12 @@ impl Terrain {
 
     /// The share of this floor that a fence may lose while the aim's share of it is down.
     pub(crate) fn allowed_loss(&self, aim: &Aim, range_m: f64) -> f64 {
-        let size = self.floor.area_m2() / range_m.powi(2) / SMALL_FLOOR;
-        (1.0 - aim.served_share) * size.clamp(1.0 / 3.0, 1.0)
+        (1.0 - aim.served_share) * self.size(range_m).clamp(1.0 / 3.0, 1.0)
+    }
+
+    /// Under 1 for a small floor.
+    fn size(&self, range_m: f64) -> f64 {
+        self.floor.area_m2() / range_m.powi(2) / SMALL_FLOOR
     }
 
     fn check(&self, design: Design, aim: &Aim) -> Result<()> {

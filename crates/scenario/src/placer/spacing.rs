@@ -36,7 +36,7 @@ pub(super) struct Spacing<'a> {
     samples: Vec<Vec<Coord>>,
     /// Places of the floor, each with the share of one cell that it takes up.
     needs: Vec<(Coord, f64)>,
-    /// Crews camp there, and a row that was only even would give them one listener. So one stands at each.
+    /// Crews camp there, and a row that was only even would give them one listener. So a sparse row has one at each.
     pub(super) dead_ends: Vec<Coord>,
 }
 
@@ -67,7 +67,12 @@ impl<'a> Spacing<'a> {
         let down = self.down_share;
         let deep = lost_share.log(down).floor().max(1.0);
         let more = (1.0 - lost_share / down.powf(deep)).max(0.0) / (1.0 - down);
-        ((deep + more) * self.needs.iter().map(|it| it.1).sum::<f64>()).ceil() as usize
+        ((deep + more) * self.cells()).ceil() as usize
+    }
+
+    /// The cells that would serve the floor once.
+    fn cells(&self) -> f64 {
+        self.needs.iter().map(|it| it.1).sum()
     }
 
     /// A listener is taken to invite as far as the nearest of the earlier `cells` did.
@@ -86,7 +91,14 @@ impl<'a> Spacing<'a> {
             let nth = (0..places.len()).min_by(|a, b| away_m(a).total_cmp(&away_m(b)))?;
             Some((nth, self.terrain.footing(end)))
         };
-        let pinned = Vec::from_iter(self.dead_ends.iter().filter_map(nearest));
+        // A row that serves the floor three deep serves its ends two deep.
+        let is_sparse = (count as f64) < 3.0 * self.cells();
+        let pinned = Vec::from_iter(
+            self.dead_ends
+                .iter()
+                .filter(|_| is_sparse)
+                .filter_map(nearest),
+        );
         let invites_m = Vec::from_iter(places.iter().copied().map(invite_m));
         let mut steps = vec![Coord::zero(); places.len()];
         for turn in 0..TURNS {
