@@ -2,9 +2,12 @@
 
 use std::sync::LazyLock;
 
-use quiet_mesh_core::fence::{Design, Fence};
+use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{Ground, Place};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::generate::class;
 use quiet_mesh_scenario::placer::{Aim, Disaster, Laid, Terrain, Trial};
+use rand::prelude::*;
 
 use crate::{ground, rectangle, straight};
 
@@ -276,4 +279,36 @@ fn what_cannot_be_laid_is_refused_with_the_reason() {
     refuses(plain(1e3), design, colourless, "colours");
     let perfect = usual::<Aim>(|it| it.served_share = 1.0);
     refuses(plain(1e3), design, perfect, "99.9%");
+}
+
+/// Twelve kilometres, with the default fence. Its row is sparse, as no small floor's is.
+fn long_canyon(seed: u64) -> Scenario {
+    let recipe = crate::winding(320, |it| it.ground_seed = seed);
+    let mut scenario = Scenario::new(class(320), 250.0, vec![Default::default(); 320]);
+    scenario.set_ground(Some(recipe.ground()));
+    scenario.lay_fence().unwrap();
+    scenario
+}
+
+#[test]
+fn the_ends_of_a_long_floor_have_two_listeners_and_stay_hidden_however_a_crew_lays_them() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for scenario in [2, 4].map(long_canyon) {
+        let (terrain, fence) = (scenario.terrain(), scenario.fence().unwrap());
+        let mut floor = scenario.draw_from_floor(2_000, rng);
+        floor.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
+        for end in [floor[0], floor[floor.len() - 1]] {
+            let near = keeping(&fence, |at, it| it.is_some() && at.distance(end) < 188.0);
+            assert!(near.stations.len() >= 2, "{:?}", near.stations);
+        }
+        for _ in 0..12 {
+            let mut laid = fence.clone();
+            for it in &mut laid.stations {
+                let [x_m, y_m] =
+                    [it.place().x_m, it.place().y_m].map(|m| m + rng.random_range(-3.5..3.5));
+                *it = Station::new(it.id, Place { x_m, y_m }, it.colour);
+            }
+            assert_eq!(terrain.leak(&laid), None);
+        }
+    }
 }
