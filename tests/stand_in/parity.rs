@@ -59,6 +59,33 @@ fn without_faults_both_backends_write_the_same_history_and_tap() {
     }
 }
 
+/// A fault that strikes as the relays save a proposal shows whether they were told that the silence had begun.
+#[test]
+fn both_give_the_same_results_when_relays_pause_or_crash_at_any_stage_of_a_run() {
+    let bench = Workbench::generate(&format!("{FENCED} --runs 13"));
+    let stations = bench.read("mesh/stations.csv");
+    let relays = stations.lines().filter(|it| it.contains("relay"));
+    let relays = Vec::from_iter(relays.filter_map(|it| it.split(',').next()));
+    let some = Vec::from_iter(relays.iter().copied().step_by(9)).join(" ");
+    let all = relays.join(" ");
+    let faults = [
+        format!("1.6,2,pause,{all}"),
+        format!("3.6,4,crash,{all}"),
+        format!("5.1,5.4,pause,{some}"),
+        format!("6.4,6.5,pause,{some}"),
+        format!("7.45,7.9,crash,{some}"),
+        format!("9.6,9.8,pause,{some}"),
+        format!("11.9,12,pause,{all}"),
+    ];
+    bench.set_faults(&faults.join("\n"));
+    let [simulated, real] = ["simulate", "cluster"].map(|it| bench.play(it, it));
+    for key in ["aborted", "excluded", "result"] {
+        assert_eq!(per_run(&simulated, key), per_run(&real, key), "{key}");
+    }
+    assert_eq!(per_run(&real, "aborted")[1], 30);
+    assert_eq!(per_run(&real, "result")[2]["follows"], 1);
+}
+
 #[test]
 fn inputs_and_an_abort_change_no_slot_that_a_post_hears() {
     hears_the_same_slots(&Workbench::new(1));

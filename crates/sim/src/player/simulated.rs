@@ -204,7 +204,9 @@ impl Backend for Simulated<'_> {
         inputs.iter().map(fate).collect()
     }
 
+    // A process has acted on the time at which the clock stands before any fault strikes it. So must these.
     fn kill(&mut self, station: StationId) -> Result<()> {
+        self.sim.tell_time(station);
         self.sim.crash(station);
         Ok(())
     }
@@ -219,6 +221,7 @@ impl Backend for Simulated<'_> {
     }
 
     fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()> {
+        self.sim.tell_time(station);
         match paused {
             true => self.sim.pause(station),
             false => self.sim.resume(station),
@@ -227,6 +230,7 @@ impl Backend for Simulated<'_> {
     }
 
     fn back_up(&mut self, station: StationId) -> Result<MemoryStore> {
+        self.sim.tell_time(station);
         Ok(self.sim[station].store.clone())
     }
 

@@ -504,5 +504,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "c11568e7540bd82f");
+    assert_eq!(&frames.finalize().to_hex()[..16], "f5e58ce714eb164c");
 }

@@ -4,6 +4,7 @@ mod algorithms;
 mod announcements;
 mod beacons;
 mod census;
+mod centre;
 mod changeovers;
 mod crowds;
 mod discards;

@@ -19,6 +19,9 @@ use crate::roots::{central, impair};
 const ROVERS: StationId = 60;
 const RUNS: Run = 20;
 
+/// Those of some more runs: calm ones, which need no retry, and others that no retry saves.
+const LAST_LOSSES: [f64; 6] = [0.0, 0.0, 0.0, 0.9, 0.93, 0.96];
+
 /// All that the relays did, and how far each had got.
 #[derive(Default)]
 struct Record {
@@ -81,16 +84,20 @@ fn play(
     off.iter().for_each(|&id| sim.crash(id));
     let (timing, announcement) = (sim.fleet().timing().clone(), noise(1, 3_000));
     let mut holders = vec![relays[0]];
-    for run in 0..RUNS {
+    for run in 0..RUNS + LAST_LOSSES.len() as Run {
         for &id in on.iter().filter(|_| is_busy) {
             sim.submit(id, run, &Input::add(1 << 20));
             _ = sim.order(id, order(&format!("{id}-{run}"), None, 400));
         }
         // So much is lost that many runs hang on a single frame.
-        let loss = [0.1, 0.6, 0.7, 0.75, 0.8, 0.9, 0.95][run as usize % 7];
+        let loss = match LAST_LOSSES.get((run.wrapping_sub(RUNS)) as usize) {
+            Some(&loss) => loss,
+            None => [0.1, 0.6, 0.7, 0.75, 0.8][run as usize % 5],
+        };
         impair(&mut sim, &scenario, |_, _| loss);
         let mut struck = Vec::from_iter(relays.choose_multiple(rng, relays.len() / 8).copied());
         struck.extend(centre[..3].iter().filter(|_| rng.random_bool(0.5)));
+        struck.retain(|_| loss > 0.0);
         let moment = |id| (id, rng.random_range(0..timing.blocks_per_run() - 1));
         let struck = Vec::from_iter(struck.into_iter().map(moment));
         sim[*relays.choose(rng).unwrap()].disk = Disk::new(rng.random_range(0..3), None);
@@ -135,8 +142,12 @@ fn play(
 fn twin_fleets_commit_and_transmit_alike_whichever_rovers_are_on() {
     let scenario = canyon(ROVERS.into(), 5_000.0, 1);
     let empty = play(&scenario, (0, false), None);
-    let retries = 1..RUNS as usize;
-    assert!(retries.contains(&empty.retried.len()), "only some retry");
+    let retries = 1..empty.commits.len();
+    let retried = &empty.retried;
+    assert!(
+        retries.contains(&retried.len()),
+        "only some retry: {retried:?}"
+    );
     for rovers in [(ROVERS, true), (7, false), (1, true)] {
         let twin = play(&scenario, rovers, None);
         assert_eq!(twin.commits, empty.commits, "{rovers:?}");

@@ -399,7 +399,7 @@ impl RelayScheduler {
         let links = self.layout.links(self.station);
         self.is_central =
             acceptors.is_empty() || acceptors.iter().flatten().any(|it| links.contains(it));
-        if self.roll_call.is_outnumbered() {
+        if self.roll_call.is_outnumbered() || self.roll_call.is_in_minority {
             return;
         }
         let down = self.roll_call.down();
@@ -498,6 +498,9 @@ impl RelayScheduler {
                 // Any station may be the one that passes a flood.
                 Stage::Offers | Stage::Locks if block.is_retry && self.is_central => {
                     in_heartbeat(offset)
+                }
+                Stage::Offers | Stage::Locks if shape.is_short() => {
+                    as_acceptor(&|_| heartbeat_slot == offset % shape.heartbeat_slots)
                 }
                 Stage::Naming if block.is_retry => match offset % timetable.lap() {
                     since if since < shape.heartbeat_slots => in_heartbeat(since),

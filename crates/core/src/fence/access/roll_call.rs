@@ -55,6 +55,9 @@ pub struct RollCall {
     pub(crate) is_as_stated: bool,
     /// Whether it heard nothing in its own last run.
     pub(crate) was_deaf: bool,
+    /// Whether it stands on a short fence, and most stations in its reach have missed the roll call. A break may be
+    /// mended at any moment, so it leaves them their turns and the last launch.
+    pub(crate) is_in_minority: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +89,7 @@ impl RollCall {
             as_stated: 0,
             is_as_stated: false,
             was_deaf: false,
+            is_in_minority: false,
         }
     }
 
@@ -250,6 +254,9 @@ impl RollCall {
         if 3 * self.verdicts > 2 * up.len() {
             (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
         }
+        let links = self.layout.links(own);
+        let up = links.iter().filter(|it| self.absences.get(it) == Some(&0));
+        self.is_in_minority = self.layout.shape().is_short() && 2 * up.count() < links.len();
     }
 
     /// Those that were up, and have not been `heard_of` in the watch. None if it has itself `heard` too few to judge.
@@ -289,6 +296,10 @@ impl RollCall {
         );
         down.sort_by_key(|&it| self.layout.apart_m(it, self.station) as u64);
         down
+    }
+
+    pub(crate) fn is_down(&self, station: Index) -> bool {
+        self.absences.get(&station) >= Some(&SURELY_DOWN)
     }
 
     /// Takes another station's word that `station` is down. It prevails, so that all come to agree.

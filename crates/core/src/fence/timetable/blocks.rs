@@ -238,11 +238,17 @@ impl Timetable {
 
     /// A proposer that dies before the second offers is replaced in them. One that dies later has launched once.
     fn choose_proposal(&mut self, pieces: usize) {
+        let shape = self.sizing.shape;
+        // With no retry to part them, two lists that meet would jam each other in the slots of their places.
+        let round = match shape.is_short() {
+            true => shape.heartbeat_slots,
+            false => ACCEPTORS,
+        };
         self.push::<frames::Gathered>(Stage::Pool, self.budget.pool);
-        self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
+        self.push::<frames::Offer>(Stage::Offers, 2 * round);
         self.push::<frames::Piece>(Stage::Launch, pieces);
-        self.push::<frames::Offer>(Stage::Offers, 2 * ACCEPTORS);
-        self.push::<frames::Locked>(Stage::Locks, 2 * ACCEPTORS);
+        self.push::<frames::Offer>(Stage::Offers, 2 * round);
+        self.push::<frames::Locked>(Stage::Locks, 2 * round);
     }
 
     fn open_cells(&mut self) {

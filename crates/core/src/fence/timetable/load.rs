@@ -80,7 +80,7 @@ impl Load {
             bundle_len: lengths.bundle,
             state_len: lengths.state,
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
-            crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
+            crosses_twice: shape.is_some_and(|it| !it.is_short()),
             has_long_retry: false,
             is_roomy: false,
             fetch_displaces_rows: false,

@@ -30,6 +30,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// Whether no two stations share a slot of the watch. No flood can then part them.
+    pub(crate) fn is_short(&self) -> bool {
+        self.heartbeat_slots >= self.stations
+    }
+
     /// The slots before waves move inward. In them each listener twice tells its neighbours its own rows.
     pub(crate) fn first_turns(&self) -> usize {
         2 * self.colours

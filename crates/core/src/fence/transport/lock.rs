@@ -68,6 +68,11 @@ impl Lock {
         (self.best).is_some_and(|it| it.backers.count_ones() >= least.into())
     }
 
+    /// Whether most of the list have heard of the best draft.
+    pub fn may_be_chosen(&self) -> bool {
+        (self.best).is_some_and(|it| 2 * it.backers.count_ones() > self.acceptors.into())
+    }
+
     /// What it says in the offers.
     pub fn best(&self) -> Option<Offer> {
         self.best

@@ -182,7 +182,7 @@ impl RelayState {
     pub fn end_run(&mut self, relay: &Relay, is_decided: bool) {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
-        self.link_estimates.last_list = relay.spread.whole_list();
+        self.link_estimates.last_list = relay.list_of_text();
         self.has_committed |= is_decided;
         (self.bundles, self.urgent, self.states, self.handed) = Default::default();
     }

@@ -17,7 +17,7 @@ use crate::snapshot::hash;
 /// The grades of how well an acceptor has heard. Of one grade, the earliest on the list is the proposer.
 const MERITS: usize = 8;
 
-/// The invariant: it drafts once, and has a text followed only if most of its list has locked that.
+/// The invariant: it locks once, and has a text followed only if most of its list has locked that.
 ///
 /// No acceptor's draft stands in for another's. Whether two are equal would depend on the rovers.
 #[derive(Clone)]
@@ -34,15 +34,14 @@ pub(super) struct Acceptor {
 }
 
 impl Acceptor {
-    /// None unless this start is on the `list`, or forwards for one that is `down`. It has heard so many
-    /// frames of the gather, with its retry if it `has_retried`. One that `lags` behind an announcement could
-    /// name no change, so it has the least merit.
+    /// None unless this start is on the `list`, or forwards. It has heard so many frames of the gather and of the
+    /// voters' entries. One that `lags` behind an announcement could name no change, so it has the least merit.
     pub fn appoint(
         context: &Context,
         list: &AcceptorList,
         down: &[Index],
         watch: &Hearsay,
-        (frames_heard, is_retry): (usize, bool),
+        (frames_heard, is_retry): ([usize; 2], bool),
         lags: bool,
     ) -> Option<Acceptor> {
         let (layout, acceptors) = (&context.layout, &list.listed.acceptors);
@@ -68,16 +67,23 @@ impl Acceptor {
             .or(is_retry.then_some(speakers.len()))
             .filter(|_| !context.is_barred)?;
         let place_among_live = BTreeSet::from_iter(speakers[..first].iter().flatten()).len();
-        let blocks = context.timetable.blocks().iter();
-        let mut played = blocks.filter(|it| it.stage == Stage::Gather && it.is_retry == is_retry);
-        let slots = played.next().expect("each attempt has a gather").slots;
         // The rows go to the lead, so that proposes unless it has heard less than the waves bring from one side.
         // A detour brings far less.
-        let due = match is_retry {
-            true => slots / (2 * MERITS),
-            false => slots * layout.shape().pace / (2 * CYCLE),
+        let share = |(stage, frames_heard): (Stage, usize)| {
+            let mut blocks = context.timetable.blocks().iter();
+            let slots = blocks
+                .find(|it| it.stage == stage && it.is_retry == is_retry)?
+                .slots;
+            let due = match is_retry {
+                true => slots / (2 * MERITS),
+                false => slots * layout.shape().pace / (2 * CYCLE),
+            };
+            Some(MERITS * frames_heard / due.max(1))
         };
-        let heard = MERITS.min(MERITS * frames_heard / due.max(1));
+        let crossings = [Stage::Gather, Stage::VoterEntries]
+            .into_iter()
+            .zip(frames_heard);
+        let heard = crossings.filter_map(share).fold(MERITS, usize::min);
         // The detour round a flooded root leads to the first that is up. So that one proposes, and has the pool.
         let is_rootless = has_gap && !is_up(&list.root) && list.listed.lead == 0;
         let is_first = stations.iter().flatten().find(|it| is_up(it)) == Some(&context.station);

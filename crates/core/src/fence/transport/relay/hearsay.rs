@@ -135,7 +135,13 @@ impl Hearsay {
         if !self.reaches(&context.layout, from, down.heard.stations) {
             return Err(Discard::Unrelated);
         }
-        down.stations.iter().for_each(|&it| roll_call.hear_down(it));
+        // One error is taken over, so that all come to agree. More show a sender beyond a break that passes a few
+        // frames, to which this whole side seems down.
+        let is_heard = |it: Index| it == context.station || self.speakers.contains(&it);
+        let errors = (down.stations.iter()).filter(|&&it| is_heard(it) && !roll_call.is_down(it));
+        if errors.count() <= 1 {
+            down.stations.iter().for_each(|&it| roll_call.hear_down(it));
+        }
         Ok(())
     }
 

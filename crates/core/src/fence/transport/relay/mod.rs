@@ -280,7 +280,8 @@ impl Relay {
             VoterEntries => self.sign_entry(),
             Gather if block.is_retry && self.retry == Retry::Asked => self.gathering.recall(route),
             Pool if !block.is_retry || self.plays_retry() => {
-                let heard = (self.gathering.frames_heard(), block.is_retry);
+                let frames = [self.gathering.frames_heard(), self.entries.frames_heard()];
+                let heard = (frames, block.is_retry);
                 let (down, lags) = (self.scheduler.roll_call().down(), self.announcement.lags);
                 let acceptor = (self.naming.bound()).and_then(|list| {
                     Acceptor::appoint(context, list, &down, &self.hearsay, heard, lags)
@@ -305,9 +306,13 @@ impl Relay {
             Launch => {
                 let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread);
                 let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
-                // One whose draft has lost, or that has a list of its own, would only jam the retry.
-                (self.scheduler)
-                    .set_proposer(acceptor.is_some_and(|it| !block.is_retry || it.is_chosen()));
+                // One whose draft has lost, or that has a list of its own, would only jam another's.
+                let yields = self.scheduler.roll_call().is_in_minority;
+                let launches = |it: &Acceptor| match is_again {
+                    false => it.lock.may_be_chosen(),
+                    true => it.is_chosen() && !yields,
+                };
+                (self.scheduler).set_proposer(acceptor.is_some_and(launches));
             }
             Spread if is_again => self.spread.recall(),
             Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
@@ -683,6 +688,13 @@ impl Relay {
     /// The proposal or the report, once it is whole.
     pub fn text(&self) -> Option<&Text> {
         self.spread.text()
+    }
+
+    /// The tag of the acceptors whose text it has taken in. It does so only as a block after the spread begins,
+    /// which a pause may skip.
+    pub(super) fn list_of_text(&self) -> Option<u8> {
+        let is_read = self.block.index > self.context.timetable.last(Spread);
+        self.spread.whole_list().filter(|_| is_read)
     }
 
     /// What it has promised and been promised.

@@ -16,6 +16,7 @@ pub(super) struct Tally {
     /// By statement and page.
     pages: BTreeMap<(u64, usize), Page>,
     own: Option<(u64, usize)>,
+    frames_heard: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,7 +57,12 @@ impl Tally {
         }
     }
 
+    pub fn frames_heard(&self) -> usize {
+        self.frames_heard
+    }
+
     pub fn hear<const BITS: u32>(&mut self, route: Route, frame: Signers<BITS>) {
+        self.frames_heard += 1;
         let page = self.pages.entry((frame.statement, frame.page)).or_default();
         let passed = u64::from(frame.distance <= route.distance);
         for (word, stations) in frame.stations.into_iter().enumerate() {
