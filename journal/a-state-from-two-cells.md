@@ -25,6 +25,10 @@ So a rover goes on with the state that it has begun, until a proposal shows that
 The state used to go ahead of a cell's other blobs, which had their time after it. With half the time, it took all the turns of a camp with one cell, and that camp's orders and missed results hardly moved. We found that by reading, an hour after the change.
 So where a state may be late, it is the last that a rover or its listener sends. Further along the fence it is still the first, since many cells' orders must not crowd it out. `its_orders_do_not_wait_for_that_state` and the test after it failed before.
 
+## Slow radios
+
+A fence is laid for how far a rover drives on one invitation, which lasts through the blobs. That was still worked out for the whole state from one cell, which on LoRa left holes between the cells: 800 rovers with `sites` were 95.0% members. The shortest run now counts as the one with room for a late state, where that is the shorter, and they are 98.5%.
+
 ## What was measured
 
 In 64 runs on four grounds, spread out and in packed camps, with 5% down and a tenth of frames lost, the state arrived in the next run every time.

@@ -58,7 +58,19 @@ impl Class {
     /// [How long the shortest invitation lasts](Timing::invited_seconds), for a fence's `travel_m`. Shared blobs
     /// do not count, since a cell that has them hides no rover, however far that drives.
     pub fn invited_seconds(&self) -> Option<f64> {
-        Some(self.shortest_invitation(self.shape()?, FenceChoices::default()))
+        let shape = self.shape()?;
+        Some(self.shortest_invitation(shape, self.least(shape, false)))
+    }
+
+    /// The choices of the shortest run. Room for a late state can shorten one, since two cells may then share that.
+    fn least(&self, shape: Shape, shares_blobs: bool) -> FenceChoices {
+        let choices = |is_roomy| FenceChoices {
+            shares_blobs,
+            is_roomy,
+            ..FenceChoices::default()
+        };
+        let air_ns = |is_roomy| self.quickest(shape, choices(is_roomy)).air_ns();
+        choices(self.state_bytes > 0 && air_ns(true) < air_ns(false))
     }
 
     /// Fences in the field were laid for that of short rows, so no other may last much longer.
@@ -110,10 +122,7 @@ impl Class {
         let window_ns = ns_of_window(false);
         let run_ns =
             |it: &Timetable, save_ms| it.air_ns() + window_ns + saves(it) * save_ms * NS_IN_A_MS;
-        let mut chosen = FenceChoices {
-            shares_blobs: wanted.shares_blobs,
-            ..FenceChoices::default()
-        };
+        let mut chosen = self.least(shape, wanted.shares_blobs);
         let mut timetable = self.quickest(shape, chosen);
         // The other half of an invitation's slack is for what is added below.
         let full_invited = self.shortest_invitation(shape, chosen) + MORE_INVITED_SECONDS / 2.0;

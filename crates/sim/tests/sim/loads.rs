@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quiet_mesh_core::{
     Algorithm, Catalog, Change, Field, FieldKind, Fleet, Input, KEPT_RUNS, LEARNABLE_RUNS, Member,
-    MemoryStore, PhaseKind, Role, Run, Stall, Stateful, StationId,
+    MemoryStore, PhaseKind, Role, Run, Stall, Stateful, StationId, Timing,
 };
 use quiet_mesh_scenario::{FenceDuty, RadioProfile, Scenario, Station};
 use quiet_mesh_sim::{Block, Probe, Sim, player};
@@ -143,6 +143,19 @@ fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_c
             "camps of {camp}"
         );
     }
+}
+
+/// A rover may drive further in a longer one, which shrinks every cell.
+#[test]
+fn a_fence_is_laid_for_no_longer_invitation_than_a_shared_state_needs() {
+    let mut class = canyon(200, 2_000.0, 1).class;
+    class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
+    class.fit(&*bulk(6_000, 0));
+    let (laid_s, played_s) = (
+        class.invited_seconds().unwrap(),
+        Timing::of(&class).invited_seconds(),
+    );
+    assert!(laid_s < 1.1 * played_s, "{laid_s} for {played_s}");
 }
 
 /// One of a fleet's five camps is on, where it has one cell. That needs two runs for each state.
