@@ -287,8 +287,9 @@ fn no_pair_passes_whose_real_taps_differ() {
     };
     let (usual, rng) = (taps("a"), &mut StdRng::seed_from_u64(1));
     let (mut passed, mut heard) = (0, 0);
-    for kind in 0..12 {
-        let (mut other, name) = (folder.load("a"), format!("b{kind}"));
+    // Whether posts hear a small change depends on the fence, so each kind is drawn twice.
+    for (nth, kind) in (0..12).chain(0..12).enumerate() {
+        let (mut other, name) = (folder.load("a"), format!("b{nth}"));
         vary(&mut other, rng.random_range(0..5), rng);
         vary(&mut other, kind, rng);
         other.save(folder.join(&name)).unwrap();

@@ -198,7 +198,12 @@ fn what_a_plan_cannot_keep_is_named() {
     };
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));
-    folder.write("cliff.csv", "x_m,y_m\n90,-900\n2000,-900\n2000,900\n90,900");
+    // A cliff beside the floor, on a side where the fence has a guard.
+    let stations = folder.load("planned").stations;
+    let is_east = stations.iter().any(|it| it.place.x_m > 90.0);
+    let [near, far] = if is_east { [90, 2000] } else { [-90, -2000] };
+    let cliff = format!("x_m,y_m\n{near},-2000\n{far},-2000\n{far},2000\n{near},2000");
+    folder.write("cliff.csv", &cliff);
     let built = warnings("--keep-out cliff.csv --built planned/relays.csv");
     assert!(built.contains("stand in a polygon"));
     assert_eq!(warnings("--keep-out cliff.csv"), "");

@@ -31,14 +31,19 @@ fn first_block(scenario: &Scenario, phase: PhaseKind) -> u64 {
     timing.phases().position(|it| it.kind == phase).unwrap() as u64
 }
 
-/// Of the rovers that are up, if one station in twenty fails in one of the first `blocks`.
-pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
+/// One station in twenty, each with one of the first `blocks`.
+fn failures(scenario: &Scenario, blocks: u64, seed: u64) -> Vec<(StationId, u64)> {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let fails = |id| {
         rng.random_bool(0.05)
             .then(|| (id, rng.random_range(0..blocks)))
     };
-    let failing = Vec::from_iter((0..scenario.stations.len() as StationId).filter_map(fails));
+    Vec::from_iter((0..scenario.stations.len() as StationId).filter_map(fails))
+}
+
+/// Of the rovers that are up, under such [`failures`].
+pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
+    let failing = failures(scenario, blocks, seed);
     let is_up = |id: &&StationId| failing.iter().all(|it| it.0 != **id);
     members(scenario, &failing).len() as f64 / scenario.rovers().iter().filter(is_up).count() as f64
 }
@@ -312,8 +317,14 @@ fn a_long_turnaround_costs_no_members_though_rows_fill_many_frames_and_some_are_
     for turnaround in [30, 64] {
         scenario.class.radio.turnaround_slots = turnaround;
         scenario.fit_fence().unwrap();
-        let share = share_counted(&scenario, 1, turnaround);
-        assert!(share >= 0.99, "{turnaround}: {share}");
+        let failing = failures(&scenario, 1, turnaround);
+        let served = served(&scenario, &Vec::from_iter(failing.iter().map(|it| it.0)));
+        let members = members(&scenario, &failing);
+        let left_out = Vec::from_iter(served.iter().filter(|it| !members.contains(it)));
+        assert!(
+            served.len() > 360 && left_out.is_empty(),
+            "{turnaround}: {left_out:?}"
+        );
     }
 }
 
