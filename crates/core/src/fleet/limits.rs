@@ -25,8 +25,6 @@ enum KeyFault {
     Frame { needed: usize, most: usize },
     #[error("states choices that make no run of this class")]
     Choices,
-    #[error("is {bytes} bytes for each of {rovers} rovers, which is more than one window can hold")]
-    Window { bytes: usize, rovers: usize },
     #[error("has a period of {period_s} s for life, and a run takes {run_ms} ms")]
     Outgrown { period_s: u64, run_ms: u64 },
 }
@@ -79,14 +77,7 @@ impl Class {
             }
         }
         let refusal = |key, fault| ClassError { key, fault };
-        let (timing, timetable) = self.expand().ok_or_else(|| {
-            let (mut rest, rovers) = (self.clone(), self.rovers());
-            let bytes = core::mem::take(&mut rest.reports);
-            match rest.expand() {
-                Some(_) => refusal("reports", KeyFault::Window { bytes, rovers }),
-                None => refusal("timetable", KeyFault::Choices),
-            }
-        })?;
+        let (timing, timetable) = (self.expand()).ok_or(refusal("timetable", KeyFault::Choices))?;
         let (needed, most) = (timing.frame_len, self.radio.max_frame_len);
         if needed > most {
             return Err(refusal("radio", KeyFault::Frame { needed, most }));

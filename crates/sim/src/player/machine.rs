@@ -69,10 +69,10 @@ impl Resources {
     }
 }
 
-/// A station holds a window's reports as pieces, and most stations also whole.
+/// A station holds every report of a window at once.
 fn tables_bytes(class: &Class, row_bytes: u64) -> u64 {
     let report_bytes = class.report_row_len() * usize::from(class.reports > 0);
-    class.rovers() as u64 * (row_bytes + 3 * report_bytes as u64 / 2)
+    class.rovers() as u64 * (row_bytes + report_bytes as u64)
 }
 
 /// How many more threads each limit allows, and its name.

@@ -196,15 +196,3 @@ pub fn overhear(sim: &mut Sim) -> Vec<(Slot, Vec<u16>, usize)> {
     assert!(!heard.is_empty());
     heard
 }
-
-#[test]
-fn more_reports_than_a_window_holds_are_refused_by_that_name() {
-    let mut class = crate::fence::canyon(3, 600.0, 1).class;
-    (class.stations, class.reports) = (class.stations + 9_997, 128);
-    class.validate().unwrap();
-    class.reports = 3_800;
-    assert_eq!(
-        class.validate().unwrap_err().to_string(),
-        "`reports` is 3800 bytes for each of 10000 rovers, which is more than one window can hold"
-    );
-}
