@@ -38,4 +38,6 @@ The beacon of 800 rovers takes 33 ms for 28.
 
 A side still takes one more run if the announcement is longer than the beacon takes across, about 2 KiB, or if the change has moved the runs to another part of the period. It cannot play a timetable that it does not know.
 
+To find such a timetable a station must listen for a whole period, so after six runs apart it does so only in one period of five or six. To listen in all would keep the relays beside a lasting break on for good. A new timetable mostly lies just ahead of the old one, so a short search before every run would do. That needs a timer in the modem's driver, and a stand-in that says when it heard a frame. It was not built.
+
 **Tests.** `one_beacon_brings_a_change_to_all_of_a_side_that_has_missed_it`, whose control passes nothing on, and `the_first_run_after_a_mending_counts_the_side_that_has_missed_a_change` on processes.

@@ -89,6 +89,14 @@ fn a_long_fence_meets_as_soon_as_a_short_one() {
     assert!(short > 0 && long <= short + 1, "{short} and {long} runs");
 }
 
+/// One run finds the beacon, and one tells the rest.
+#[test]
+#[should_panic(expected = "runs to meet")]
+fn known_issue_a_fence_that_was_broken_for_long_searches_in_the_first_period_after_the_heal() {
+    let runs = break_and_heal(4_000.0, &[], false).1;
+    assert!(runs <= 2, "it takes {runs} runs to meet");
+}
+
 /// A fence that has played one run, with its relays from the west, and the quorum of them.
 fn short_fence() -> (World, Vec<StationId>, usize) {
     let setup = meshes::fenced(2, 0, 1_000.0, 1);

@@ -92,9 +92,10 @@ fn a_beacon_of_over_one_short_frame_for_each_listener_takes_no_longer_than_a_sav
                 ..class.clone()
             });
             let beacon = timing.phases().find(|it| it.kind == PhaseKind::Beacon);
-            let more_ns = beacon.unwrap().ns() - least_ns;
-            let run_ns = timing.ns_at(timing.slots_per_run) - more_ns;
-            assert!(more_ns <= timing.save_ns());
+            // Fewer and longer frames may carry more in less time.
+            let beacon_ns = beacon.unwrap().ns();
+            let run_ns = timing.ns_at(timing.slots_per_run) + least_ns - beacon_ns;
+            assert!(beacon_ns <= least_ns + timing.save_ns());
             assert_eq!(timing.period_ns, run_ns.next_multiple_of(1_000_000_000));
         }
     }

@@ -162,7 +162,8 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
     let mut class = canyon(40, 2_000.0, 40).class;
     class.save_ms = 5_000;
     assert!(Timing::of(&class).air_seconds() < 2.0);
-    for (period_s, save_s, silent_s) in [(600, 10, 30.0), (20, 5, 15.0)] {
+    // The long period also has room for a whole save after the beacon.
+    for (period_s, save_s, silent_s) in [(600, 10, 32.5), (20, 5, 15.0)] {
         class.period_s = period_s;
         let timing = Timing::of(&class);
         let seconds = [timing.period_ns, timing.save_ns()].map(|ns| ns / 1_000_000_000);

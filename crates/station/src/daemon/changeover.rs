@@ -53,7 +53,10 @@ impl Disk {
             Err(refusal @ Refusal::OtherParent(_)) => return Err(refusal).context(cannot_install),
             Ok(None) | Err(_) => return Ok(()),
         };
-        let may_wait = source == Source::Beacon && shared.update(State::let_epoch_files_wait);
+        let may_wait = shared.update(|it| {
+            let is_due = it.last_run >= roster.first_run.checked_sub(1);
+            source == Source::Beacon && is_due && it.let_epoch_files_wait()
+        });
         let arrival = Arrival {
             recovery: Recovery { clock, fresh: None },
             saving: if may_wait {
