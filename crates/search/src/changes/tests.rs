@@ -14,6 +14,16 @@ const ROVERS: StationId = 6;
 /// The west third of a fence is cut off while the rest commits a new timetable. The station that is given that
 /// is the easternmost rover or relay. Returns the tap, and the runs that the fence takes to meet after the heal.
 fn break_and_heal(length_m: f64, rovers_on: &[StationId], is_via_rover: bool) -> (Vec<u64>, Run) {
+    break_for(6, length_m, rovers_on, is_via_rover)
+}
+
+/// The same with a heal so many `periods` after the change.
+fn break_for(
+    periods: Run,
+    length_m: f64,
+    rovers_on: &[StationId],
+    is_via_rover: bool,
+) -> (Vec<u64>, Run) {
     let setup = meshes::fenced(ROVERS.into(), 0, length_m, 1);
     let (mut world, x_m) = (World::new(&setup, false), |id: StationId| {
         setup.mesh.stations[usize::from(id)].x_m
@@ -49,8 +59,7 @@ fn break_and_heal(length_m: f64, rovers_on: &[StationId], is_via_rover: bool) ->
                 .map(|id| world.stations[usize::from(id)].epoch().fleet.epoch()),
         )
     };
-    // The heal comes just after a search, so that the next is as far off as it can be.
-    (0..6).for_each(|_| world.play_period(|_| {}));
+    (0..periods).for_each(|_| world.play_period(|_| {}));
     assert!(epochs(&world).contains(&0));
     world.medium.set_cuts(&[]);
     let healed = world.run;
@@ -93,8 +102,10 @@ fn a_long_fence_meets_as_soon_as_a_short_one() {
 #[test]
 #[should_panic(expected = "runs to meet")]
 fn known_issue_a_fence_that_was_broken_for_long_searches_in_the_first_period_after_the_heal() {
-    let runs = break_and_heal(4_000.0, &[], false).1;
-    assert!(runs <= 2, "it takes {runs} runs to meet");
+    for periods in 8..14 {
+        let runs = break_for(periods, 4_000.0, &[], false).1;
+        assert!(runs <= 2, "it takes {runs} runs to meet");
+    }
 }
 
 /// A fence that has played one run, with its relays from the west, and the quorum of them.
