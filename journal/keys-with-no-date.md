@@ -50,6 +50,8 @@ We asked what a station would need to be right both ways. Take two histories in 
 
 The list is no third copy of the log. It has 16 bytes a key and is never synced, since it only ever lets the station say more. It outlives what an operator does to a damaged log, which is to put back a backup or move the files away, and it can be carried to a spare. It does not outlive the disk.
 
+We first held only keys with no date against the list. An independent test then had a client vouch for a key that another had sent after its last visit, and it counted twice. The list now dates any sending that has no receipt of its own. The same test found two more faults. One checksum covered the whole list, so a power cut discarded it, and the log went on trusting the next, which lacked an earlier log's keys. Each key now has its own, and the log notes how long a list it relies on. And a correction that the list showed to be unsent got a later date, and so took from a later season. Only additions get one now.
+
 A client's notes now also copy the checksums of the station's keys, once in each run in which they are used. So notes that were begun again, or put back, know which keys they lack. A sender by MQTT cannot list keys. Its notes vouch for nothing for a day, if they began after the gateway's first request.
 
 ## What it costs

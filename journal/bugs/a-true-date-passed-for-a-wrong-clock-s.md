@@ -8,7 +8,7 @@
 
 **Our first guess was wrong,** and was another bug of the same kind. A station that has missed an epoch may count fewer runs than the fleet, and gave a later receipt back with no date. Mending that left the seed as it was.
 
-**Fix.** A listed input keeps a date that its own log had proven, unless the taken log has gone back since. And a station judges no run of an epoch that it has yet to enter.
+**Fix.** A listed input keeps a date that its own log had proven, and both runs of one that it had not, unless the taken log has gone back since. Seed 7003403, the only one of the next 1,000 to fail, showed the need for the second. And a station judges no run of an epoch that it has yet to enter.
 
 **Cost.** None.
 

@@ -107,6 +107,7 @@ class _Call:
         # How many lines its key had with its own, if no earlier one stood.
         self._lines: int | None = None
         self._has_heard_a_date = bool(self._read("", "seen/"))
+        self._last_seen: Json = {}
         self._wait = _Wait(self) if body.get("add", 0) < 0 else None
 
     def hear(self, name: str, news: Any, is_retained: bool) -> None:
@@ -184,6 +185,10 @@ class _Call:
         self._has_heard_a_date = True
         if self._wait:
             self._wait.see(date)
+        # Each date goes to every call, and most answer another's question.
+        if date.seen == self._last_seen:
+            return
+        self._last_seen = date.seen
         with suppress(*_NOTE_ERRORS):
             if self._read("", "seen/")[-1:] != [date.seen]:
                 self._note("", "seen/").append(date.seen)

@@ -1,8 +1,8 @@
 //! The files `identity/log-trace` and `identity/key-list`. By them a rover whose log is lost or put back knows that
 //! at its start, and which keys went with it.
 //!
-//! Neither is synced. The trace is written last and has the list's length and checksum, so after a power cut the
-//! two are an earlier state, or the list counts for nothing. Both only say less.
+//! Neither is synced. Each key has a checksum, and the trace is written last and has the number of keys. So after a
+//! power cut the two are an earlier state, or the list is known to be short, and the log completes it.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,41 +12,23 @@ use std::path::PathBuf;
 use quiet_mesh_core::layout::{ListedKey, Trace};
 use quiet_mesh_core::{KEYS_KEPT, Node, Prepared, Record, Store, StoreError};
 use quiet_mesh_private::open_private;
-use serde::{Deserialize, Serialize};
 
 use crate::Folder;
 use crate::folder::overwrite;
 
-/// A key's hash and its run.
+/// A key's hash, its run, and the CRC-32 of both.
 const KEY_LEN: usize = 16;
 
 /// A longer list is begun again from the keys that the log has.
-const MOST_BYTES: u64 = 4 * KEYS_KEPT * KEY_LEN as u64;
+const MOST_KEYS: u64 = 4 * KEYS_KEPT;
 
 pub(crate) struct KeyList {
     trace_path: PathBuf,
     list_path: PathBuf,
-    written: Extent,
-    /// Keys of the log that the file has yet to get.
-    waiting: Vec<ListedKey>,
-}
-
-/// The part of the list that counts.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Extent {
+    /// How many sound keys the file begins with.
     len: u64,
-    checksum: u32,
-}
-
-impl Extent {
-    fn with(self, bytes: &[u8]) -> Self {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
-        hasher.update(bytes);
-        Extent {
-            len: self.len + bytes.len() as u64,
-            checksum: hasher.finalize(),
-        }
-    }
+    /// Keys of the log that it has yet to get.
+    waiting: Vec<ListedKey>,
 }
 
 impl KeyList {
@@ -54,18 +36,18 @@ impl KeyList {
     pub fn open(folder: &Folder, node: &mut Node, store: &dyn Store) -> Result<Self, StoreError> {
         let [trace_path, list_path] = folder.traces();
         let saved = fs::read(&trace_path).ok();
-        let saved = saved.and_then(|it| Record::Log.decode::<(Trace, Extent)>(&it).ok());
-        let (trace, written) = saved.unzip();
-        let mut bytes = fs::read(&list_path).unwrap_or_default();
-        let written = written.filter(|it| {
-            bytes.truncate(it.len as usize);
-            let found = Extent::default().with(&bytes);
-            (found.len, found.checksum) == (it.len, it.checksum) && it.len < MOST_BYTES
-        });
-        let keys = written.map(|_| Vec::from_iter(bytes.as_chunks().0.iter().map(decode)));
+        let saved = saved.and_then(|it| Record::Log.decode::<(Trace, u64)>(&it).ok());
+        let (trace, traced_len) = saved.unzip();
+        let bytes = fs::read(&list_path).unwrap_or_default();
+        let mut keys = Vec::from_iter(bytes.as_chunks().0.iter().map_while(decode));
+        if keys.len() as u64 > MOST_KEYS {
+            keys.clear();
+        }
+        let len = keys.len() as u64;
+        let is_whole = traced_len.is_some_and(|it| it <= len);
         Ok(KeyList {
-            waiting: node.recall_trace(trace, keys, store)?,
-            written: written.unwrap_or_default(),
+            waiting: node.recall_trace(trace, (keys, is_whole), store)?,
+            len,
             trace_path,
             list_path,
         })
@@ -81,22 +63,27 @@ impl KeyList {
         if !self.waiting.is_empty() {
             let bytes = Vec::from_iter(self.waiting.iter().flat_map(encode));
             let file = open_private(&self.list_path, File::options().write(true).create(true))?;
-            file.write_all_at(&bytes, self.written.len)?;
-            (self.written, self.waiting) = (self.written.with(&bytes), Vec::new());
+            let start = self.len * KEY_LEN as u64;
+            // Sound keys beyond a damaged one must not pass for part of the list later.
+            if file.metadata()?.len() > start {
+                file.set_len(start)?;
+            }
+            file.write_all_at(&bytes, start)?;
+            self.len += std::mem::take(&mut self.waiting).len() as u64;
         }
-        overwrite(
-            &self.trace_path,
-            &Record::Log.encode(&(trace, self.written)),
-        )
+        overwrite(&self.trace_path, &Record::Log.encode(&(trace, self.len)))
     }
 }
 
+/// A run beyond 32 bits comes only from a wrong clock, and an earlier one is always safe.
 fn encode(key: &ListedKey) -> [u8; KEY_LEN] {
-    (u128::from(key.hash) << 64 | u128::from(key.run)).to_le_bytes()
+    let run = u32::try_from(key.run).unwrap_or(0);
+    let both = u128::from(key.hash) << 32 | u128::from(run);
+    (both << 32 | u128::from(crc32fast::hash(&both.to_le_bytes()))).to_le_bytes()
 }
 
-fn decode(bytes: &[u8; KEY_LEN]) -> ListedKey {
-    let both = u128::from_le_bytes(*bytes);
-    let (hash, run) = ((both >> 64) as u64, both as u64);
-    ListedKey { hash, run }
+fn decode(bytes: &[u8; KEY_LEN]) -> Option<ListedKey> {
+    let all = u128::from_le_bytes(*bytes);
+    let (hash, run) = ((all >> 64) as u64, ((all >> 32) as u32).into());
+    Some(ListedKey { hash, run }).filter(|it| encode(it) == *bytes)
 }

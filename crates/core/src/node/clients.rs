@@ -72,29 +72,25 @@ impl Node {
         self.account.saver.keeper.log.has_forgotten_keys()
     }
 
-    /// Takes the last [trace](crate::Prepared::trace) that the driver has kept, and the `list` of keys that goes
-    /// with it. Returns the keys that the list may lack. Call it before the first
-    /// [`advance`](Self::advance).
+    /// Takes the last [trace](crate::Prepared::trace) that the driver has kept, and what is sound of its `list` of
+    /// keys. That `is_whole` if it has all that it had at that trace. Returns the keys that it may lack. Call it
+    /// before the first [`advance`](Self::advance).
     pub fn recall_trace(
         &mut self,
         trace: Option<Trace>,
-        list: Option<Vec<ListedKey>>,
+        (list, is_whole): (Vec<ListedKey>, bool),
         store: &dyn Store,
     ) -> Result<Vec<ListedKey>, StoreError> {
         let written = self.account.saved_at().and_then(Time::run);
-        let (saver, mut listed) = (&mut self.account.saver, None);
-        if list.is_none() {
-            saver.keeper.log.forget_list();
-        }
+        let (saver, len, mut listed) = (&mut self.account.saver, list.len() as u64, None);
+        saver.keeper.log.check_list(len);
         match trace {
-            Some(trace) if trace.written > written => match list {
-                Some(keys) => {
-                    saver.keeper.log.note_loss(Some(trace));
-                    saver.step(Step::Recall(keys.into()));
-                }
-                None => saver.keeper.log.note_loss(Some(trace.without_list())),
-            },
-            trace => listed = list.and(trace).and_then(|it| it.written),
+            Some(trace) if trace.written > written => {
+                let trace = trace.with_list(is_whole.then_some(len));
+                saver.keeper.log.note_loss(Some(trace));
+                saver.step(Step::Recall(list.into()));
+            }
+            trace => listed = trace.filter(|_| is_whole).and_then(|it| it.written),
         }
         saver.keeper.log.keys_after(listed, store)
     }

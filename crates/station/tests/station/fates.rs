@@ -586,6 +586,69 @@ fn a_list_that_has_outlived_the_log_tells_each_new_key_from_a_repeat() {
     }
 }
 
+/// The client's notes have a sending from the lost stretch, and none since the key came from another.
+#[test]
+fn no_client_s_word_makes_a_listed_key_new() {
+    for is_at_once in [false, true] {
+        let mut site = Site::start(&rovers(4));
+        let mut ours = Delivery::new(Submission::add(1).key("ours"));
+        site.client(0).advance(&mut ours, Duration::ZERO).unwrap();
+        site.add(0, 100, "theirs");
+        site.play_through(1);
+        site.stop(0);
+        fs::remove_file(log_of(&site)).unwrap();
+        fs::remove_file(site.folder(0).store()).unwrap();
+        site.start_stations([0]);
+        let mut repeat = Delivery::new(Submission::add(100).key("theirs"));
+        for run in 2..8 {
+            if (is_at_once || run > 3) && !repeat.is_over() {
+                _ = site.client(0).advance(&mut repeat, Duration::ZERO);
+            }
+            site.play_through(run);
+            site.report(0, run);
+        }
+        assert!(matches!(repeat.fate(), Some(Fate::Unknown { .. })));
+        assert_eq!(site.census(1, 7), (4, 101));
+    }
+}
+
+/// A power cut takes the list's end, or damage takes all of it, between two lost logs.
+#[test]
+fn a_short_list_never_passes_for_whole() {
+    for (is_cut, new_key) in [(true, Ok(())), (false, Err("undated".into()))] {
+        let mut site = site_with_a_lost_key(false, &[]);
+        site.add(0, 1000, "in between");
+        site.stop(0);
+        let list = fs::File::options()
+            .write(true)
+            .open(site.file(0, "identity/key-list"));
+        let list = list.unwrap();
+        let len = list.metadata().unwrap().len();
+        list.set_len(if is_cut { len - 1 } else { 0 }).unwrap();
+        site.start_stations([0]);
+        site.play_through(4);
+        site.stop(0);
+        fs::remove_file(log_of(&site)).unwrap();
+        fs::remove_file(site.folder(0).store()).unwrap();
+        site.start_stations([0]);
+        site.play_through(6);
+        let mut resent = Submission::add(20).key("lost");
+        resent.unanswered = Some(1);
+        assert_eq!(problem(site.client(0).submit(&resent)), "unsettled");
+        assert_eq!(send_bare(&site, 1000, "in between"), Err("undated".into()));
+        assert_eq!(send_bare(&site, 1, "new"), new_key);
+    }
+}
+
+#[test]
+fn the_list_gives_no_correction_a_later_date() {
+    let mut site = site_with_a_lost_key(false, &[]);
+    site.play_through(4);
+    let mut resent = Submission::subtract(5).key("fix");
+    resent.unanswered = Some(1);
+    assert_eq!(problem(site.client(0).submit(&resent)), "unsettled");
+}
+
 #[test]
 fn a_refused_correction_is_not_taken_after_a_lost_log() {
     let mut site = Site::start(&rovers(4));

@@ -10,7 +10,8 @@ use super::proof::Proof;
 use super::receipt::{digest_of_body, digest_of_tally};
 use super::records::{Logged, State};
 use super::total::TotalReport;
-use super::{Stamp, Writer};
+use super::{Log, Stamp, Writer};
+use crate::basics::IS_SMALL;
 use crate::{
     Change, Decision, Input, Outcome, Receipt, Refusal, Resend, Run, Screened, Store, StoreError,
     Write,
@@ -289,6 +290,12 @@ impl Inquiry {
                 receipt.set_since(Stamp { epoch, run }, None);
             }
             _ => {}
+        }
+        // Nor if a lost log had an earlier one.
+        if let Some(hash) = hash.filter(|_| receipt.number.is_none() && !IS_SMALL)
+            && let Some(run) = Log::lost_since(hash, store)?
+        {
+            receipt.set_since(receipt.since().meet(Stamp { epoch: 0, run }), None);
         }
         if let Some(place) = place.filter(|_| !self.is_in_gap(receipt.first_run)) {
             let state = log.state_of_unrecorded((place, receipt.first_run), store)?;

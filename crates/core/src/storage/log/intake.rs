@@ -205,7 +205,12 @@ impl Keeper {
     ) -> Result<Ack, Refusal> {
         let (input, epoch) = (&screened.input, self.fleet.epoch());
         let now = Stamp { epoch, run };
-        let key_since = input.key_since(now);
+        // Its client may know nothing of that sending, whatever date it gives, unless it has asked for its fate.
+        let lost = lost.filter(|_| input.replaces.is_none() && input.given().is_none());
+        let key_since = match lost.is_some() && input.since(now).is_none() {
+            true => Some(Stamp::default()),
+            false => input.key_since(now),
+        };
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
         let given = given.min_by_key(|it| it.run);
         let repeated = dropped.filter(|it| !it.is_void() && input.replaces.is_none());
@@ -213,14 +218,16 @@ impl Keeper {
             .since(now)
             .into_iter()
             .chain(repeated.map(Logged::first_sent));
-        let mut sure_since = sinces.reduce(Stamp::meet);
+        let listed = lost.map(|run| Stamp { epoch: 0, run });
+        let mut sure_since = (sinces.reduce(Stamp::meet)).map(|it| it.meet(listed.unwrap_or(it)));
+        // A correction needs its date for more than that.
         let is_unheard_of = dropped.is_none() && lost.is_none() && given.is_none();
-        if is_unheard_of && input.replaces.is_none() && change.amount().is_some() {
+        if is_unheard_of && input.replaces.is_none() && matches!(change, Change::Add(_)) {
             sure_since = sure_since.map(|it| self.log.since_by_list(it));
         }
         let leap = input
             .leap()
-            .filter(|&it| repeated.is_none() && self.log.believes(it));
+            .filter(|&it| repeated.is_none() && lost.is_none() && self.log.believes(it));
         let since = sure_since.map(|it| it.not_before(leap.min(Some(run))));
         let earliest = sure_since.unwrap_or(now).run.min(self.sure_next_run);
         let number = InputNumber {

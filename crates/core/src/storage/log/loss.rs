@@ -60,6 +60,8 @@ struct ListedRows {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Listed {
     beyond: Option<Stamp>,
+    /// How long the list was. A shorter one lacks keys that no scan of the log brings back.
+    len: u64,
 }
 
 impl Listed {
@@ -69,7 +71,8 @@ impl Listed {
             .into_iter()
             .chain(other.beyond)
             .reduce(Stamp::join);
-        Listed { beyond }
+        let len = self.len.max(other.len);
+        Listed { beyond, len }
     }
 }
 
@@ -84,10 +87,13 @@ pub struct Loss {
 }
 
 impl Trace {
-    /// What it still says if the list is gone.
-    pub(crate) fn without_list(self) -> Self {
-        let listed = None;
-        Trace { listed, ..self }
+    /// What it says beside a list of `len` keys. None if that lacks some.
+    pub(crate) fn with_list(mut self, len: Option<u64>) -> Self {
+        self.listed = self.listed.zip(len).map(|(mut it, len)| {
+            it.keys.len = len;
+            it
+        });
+        self
     }
 }
 
@@ -119,7 +125,7 @@ impl Loss {
 impl Log {
     fn listed_keys(&self) -> Listed {
         let beyond = self.watermark;
-        self.listed.unwrap_or(Listed { beyond })
+        self.listed.unwrap_or(Listed { beyond, len: 0 })
     }
 
     /// Which keys it knows once it has taken `row`, if the log that has written that one has left its list.
@@ -140,12 +146,16 @@ impl Log {
         )
     }
 
-    /// Stops going by a list that is gone, since the next will lack the keys of earlier logs.
-    pub(crate) fn forget_list(&mut self) {
-        self.listed = None;
-        self.forgotten
-            .iter_mut()
-            .for_each(|it| it.is_listed = false);
+    /// Stops going by the list if it now has only `len` keys, and so lacks some of an earlier log.
+    pub(crate) fn check_list(&mut self, len: u64) {
+        if self.listed.take_if(|it| it.len > len).is_some() {
+            self.forgotten
+                .iter_mut()
+                .for_each(|it| it.is_listed = false);
+        }
+        if let Some(loss) = &mut self.loss {
+            loss.listed.take_if(|it| it.keys.len > len);
+        }
     }
 
     /// That of a write in run `written`.

@@ -22,19 +22,18 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
     let run = log.followed.max(log.dropped_in).unwrap_or(0);
     let next_run = lineage.saved_at.map_or(0, Time::next_run);
     // The taken log can be the older by the clock, if it has the newer snapshot or is another log altogether.
-    let proven_run = match lineage.went_back.len() > other_lineage.went_back.len() {
-        true => next_run,
-        false => next_run.max(other_lineage.proven_next_run()),
-    };
+    let has_gone_back = lineage.went_back.len() > other_lineage.went_back.len();
     for mut input in other_log
         .unknown_to(other, (&log, taken))?
         .into_iter()
         .rev()
     {
-        // A wrong clock may have dated it, and it may then have been sent at any time.
-        if input.due > proven_run {
-            (input.due, input.given.run, input.since) = (next_run, 0, Stamp::default());
-            input.earliest = None;
+        if input.due > next_run && (has_gone_back || input.due > other_lineage.proven_next_run()) {
+            // A wrong clock may have dated it. Unless it says how early it can have been sent, that was at any time.
+            if has_gone_back || input.earliest.is_none() {
+                (input.given.run, input.since, input.earliest) = (0, Stamp::default(), None);
+            }
+            input.due = next_run;
         }
         if !matches!(input.state, State::Counted { .. }) {
             input.state = State::Dropped {
