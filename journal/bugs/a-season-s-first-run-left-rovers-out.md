@@ -22,3 +22,5 @@ A correction is also still in doubt if an addition that was taken out of touch w
 `check` excused any rover that had not committed the old season's last run as a member. It now excuses only these two.
 
 **Cost.** Two numbers in the log. **Tests.** The first five of `crates/search/tests/ledger/seasons.rs`.
+
+The judge of seasons had the same excuses, and one for an added rover. It has lost them too, and the record that CI falsifies had to be played again: the old one has an added rover that is left out.

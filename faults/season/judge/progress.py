@@ -48,7 +48,7 @@ def owed_in(record: Record, run: int) -> set[str]:
             it for it in sound if epoch_of(it) < change["epoch"] and it not in change["hardware"]
         )
         sound -= {it for it in earlier if id_of(it) == change["station"]}
-        if run <= change["began"] + 1:
+        if run <= change["began"] + 1 and not adds_at_once(record, change):
             unsound |= change["hardware"].keys()
     relays = record.relays
     # A relay with a full disk still serves its cells.
@@ -139,27 +139,44 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     return not record.relays and whole <= RUNS_BETWEEN_SEARCHES * searches
 
 
+def adds_at_once(record: Record, change: Line) -> bool:
+    """On a fence an added rover is owed its epoch's first run."""
+    return bool(record.relays) and change["kind"] == "add"
+
+
 def has_joined(record: Record, machine: str, run: int) -> bool:
-    """New hardware sits out one committed run, and so may a rover in a new season."""
+    """Hardware that replaces other sits out one committed run, and so may a rover in a new season."""
     since = record.season_of(run - 1)
     since *= awaits_season(record, machine, since, run)
-    return (machine.endswith("@0") and not since) or has_committed(record, machine, since, run)
+    added = (it for it in record.changes if adds_at_once(record, it) and it["began"] <= run)
+    is_first = machine.endswith("@0") or any(machine in it["hardware"] for it in added)
+    return (is_first and not since) or has_committed(record, machine, since, run)
 
 
 def awaits_season(record: Record, machine: str, season: int, run: int) -> bool:
-    """Whether the rover has missed the last run that may have counted it before `season`, or has a
-    correction that none has counted."""
+    """Whether the rover cannot tell which season an input is of. It has missed the last run before `season` that
+    may have counted it and a new input, or it has an uncounted correction and has been out of touch."""
     station = id_of(machine)
     struck = {
         it["at"] // 1 for it in record.faults if it.get("machine") == machine and it["at"] % 1
     }
     runs = (it for it in record.epochs if it < season)
     counted = [it for it in runs if station in record.members.get(it, [station] * (it in struck))]
-    requests = (it for it in record.of_type["request"] if it["station"] == station)
-    corrections = (it for it in requests if it.get("add", 0) < 0 and it["at"] < run + 1)
-    fates = ([told.get("run", season) for told in record.finals(it["key"])] for it in corrections)
+    seen = max((it for it in counted if machine in record.commits.get(it, ())), default=-1)
+
+    def is_pending(request: Line, after: int) -> bool:
+        runs = (told.get("run", math.inf) for told in record.finals(request["key"]))
+        return min(runs, default=math.inf) > after
+
+    own = (it for it in record.of_type["request"] if it["station"] == station)
+    inputs = [it for it in own if it["kind"] != "order" and "set" not in it and it["at"] < run + 1]
     has_missed = bool(counted) and not has_committed(record, machine, max(counted), run)
-    return has_missed or any(min(it, default=season) >= season for it in fates)
+    if has_missed and any(it["at"] < max(counted) + 1 and is_pending(it, seen) for it in inputs):
+        return True
+    last = max((it for it in record.epochs if it < run), default=-1)
+    is_in_touch = machine in record.commits.get(last, ())
+    corrections = (it for it in inputs if it.get("add", 0) < 0)
+    return not is_in_touch and any(is_pending(it, season - 1) for it in corrections)
 
 
 def has_committed(record: Record, machine: str, since: float, before: int) -> bool:
