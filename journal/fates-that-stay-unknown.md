@@ -11,7 +11,19 @@ Earlier entries call six of these beyond a fix. A review doubted that, and named
 | Taken by a copy, a replacement or a second lost log | Number inputs by writer, and keep the highest in the row | It takes 32 bits a writer in every entry, and a new way to send. A running total is that number already, for one writer |
 | Asked after by its run alone | Require the receipt | The answer is already true, and every acknowledgement has a receipt. Taking the question away stops programs that get a right answer today, and gives nobody a fate |
 
-The addition of season 150000101 was not traced.
+The addition of season 150000101 was not traced. [A true date that passed for a wrong clock's](bugs/a-true-date-passed-for-a-wrong-clock-s.md) gives the same symptom, and is mended.
+
+## With a list of the keys
+
+The first and the fifth row ask one question: did the lost log take this key? [A list that outlives the log](keys-with-no-date.md#the-second-design-know-of-the-loss-and-keep-the-keys) answers it, and was built.
+
+| Input | Now |
+|---|---|
+| Queued at a gateway that was off, or sent with no answer, and the log is lost | An addition counts if its key is on no list. It stays `unknown` if the whole disk is lost, by the two histories of [that entry](bugs/an-unsent-queue-ended-unknown.md). A correction stays so too, since a later date took one into the next season |
+| Told `lost`, and the log is lost again before the resend | Still `unknown`. The list has the key from its first sending, and does not say whether a resend followed. It would need each sending's run. Not built |
+| Taken by a copy or a replacement | The same as before, since the list is the other machine's |
+| Taken by an image whose runs are ahead, or on a wrong clock that had passed its proof | The same. An image takes the list back with it, and the second has a receipt, which the list is not held against |
+| Asked after by its run alone | The same |
 
 ## Old leads
 
@@ -22,5 +34,7 @@ The addition of season 150000101 was not traced.
 | A coming season that may be taken back refuses a correction | [Mended](bugs/an-uncommitted-change-refused-inputs.md) |
 | While a recovery overflows, even an old season's correction is taken | Its date now refuses it. That was read, and not played |
 | The MQTT client with no notes has every new input end `unknown` at a spare | It now sends additions bare, and the gateway's doubt ends |
+| Additions to one tally cover a correction of another, at the gateway | Read: it now goes by the field |
+| A new season's mark outlives a wrong clock | Read: that field is gone |
 
 The other leads were not played.

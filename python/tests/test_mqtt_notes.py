@@ -7,11 +7,12 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from conftest import DATE, FATE, OWN, Camp, Subscriber, until
 from quiet_mesh import Json, Refused, Unconfirmed
-from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway
+from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway, _Call
 
 Call = Callable[[Gateway], Json]
 
@@ -59,6 +60,22 @@ def crew(camp: Camp) -> Subscriber:
     camp.broker()
     camp.play()
     return connect(camp)
+
+
+def test_a_call_reads_its_notes_for_no_date_that_it_has_seen(
+    camp: Camp, crew: Subscriber, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Every call hears the answers to every other's question."""
+    date = json.loads(until(lambda: crew.texts(DATE))[-1])
+    call = _Call(Gateway(crew.client, station=0), "input", {"add": 1, "key": "k"}, False)
+    reads = Mock(return_value=[])
+    monkeypatch.setattr(call, "_read", reads)
+    monkeypatch.setattr(crew.client, "is_connected", lambda: False)
+    for _ in range(100):
+        call.hear("keys/date", date, True)
+    while not call._news.empty():
+        call.attempt(time.monotonic() + 1)
+    assert reads.call_count == 1
 
 
 def test_notes_that_were_begun_again_vouch_for_no_earlier_key(camp: Camp, crew: Subscriber) -> None:

@@ -89,3 +89,25 @@ fn an_older_log_that_has_the_only_snapshot_keeps_the_date_of_a_later_one_s_input
     );
     assert!(fleet.is_lost(&receipt));
 }
+
+#[test]
+fn so_it_does_both_runs_of_a_date_that_was_not_proven() {
+    let mut fleet = Fleet::new();
+    let (first, keys) = (fleet.0[X].store.clone(), fleet.0[X].keys.clone());
+    fleet.play(4);
+    let older = fleet.0[X].store.clone();
+    fleet.0.crash(X);
+    fleet.play(4);
+    fleet.0[X].keys = keys;
+    fleet.put_back(X, &first, Lost);
+    let receipt = fleet.add(5);
+    assert!(receipt.leap().is_some());
+    let later = fleet.0[X].store.clone();
+    fleet.lose_store(X, &older, Lost);
+    fleet.put_back(X, &later, Kept);
+    assert_eq!(
+        (fleet.play(3), fleet.dropped()),
+        (100, vec![Change::Add(5)])
+    );
+    assert_eq!(fleet.ask(&receipt, None).receipt.leap(), receipt.leap());
+}
