@@ -23,17 +23,25 @@ None of these has a case. Each needs playing before it is believed.
 
 | Part | Lead |
 |---|---|
-| Changes | A change that was named before a long stall began with run 34, though its last run was 26. A deferred replacement began 29 runs late, and held up a theft while runs counted the thief. A deferred change of the period might so break [the signed bounds](counting-rests.md) |
-| Changes | If a theft commits unheard by a bare quorum that includes the stolen relay, that side might go on committing. Twelve cuts did not show it |
-| Changes | Stealing a parked rover that bridges the fence may split it. After a second `force`, rovers saw no commit for 35 runs, perhaps as none was served |
-| Commands | Two copies that hand over through one station twice got "No such file or directory". A damaged `announcement` blocks a theft, and the error names no file. A theft that was listed by mistake has no documented undo |
 | Hiding | A bare quorum with one lost store may tie a change's start to the rovers. Relays that lag behind a rival may move the root audibly. Two announcers in one cell were not played |
-| Voters | A mark names no fleet or station. A bare `bind` in a script exits 0 and costs the vote. |
 | Base camp | After a backup, a rover under load gave no answer for 10 s, since it erases records on the API's thread. One load gave a rover's records out of order after it and its gateway had lost their disks. A restore takes over another gateway's note of its last backup |
 | Rests | A resting fleet's rover learns only about one missed result a run. The ages in claims are still numbers |
 | The firmware | Among 800, with short keys, it missed 5 runs of 14 on 0.15.0. An order to it is told `delivered`, though it has no inbox |
 | Tools | `check` passed histories with ids that do not exist in `relays_down`, with a line doubled, and with a last fate of `waiting`. `audit --with down=100` passes |
 | The simulator | A break that passes frames one way left out up to a tenth of the rovers |
+
+## Leads on changes, commands and voters that were followed
+
+| Lead | Found |
+|---|---|
+| A change begins after its last run. A deferred one holds up a theft. A theft commits unheard by a bare quorum with the stolen relay | [All three are real](how-long-a-change-may-be-deferred.md). The first must be so, the second has a way on, and the third is mended |
+| A damaged `announcement` blocks a theft | [Real, and mended](bugs/a-damaged-announcement-held-up-a-theft.md) |
+| A mark names no fleet or station | [Real with `bind --moved`, and mended](bugs/one-bad-byte-cost-a-mark.md) |
+| A bare `bind` in a script exits 0 and costs the vote | Real, and [kept](a-voter-s-mark.md#moved-or-restored) |
+| After a second `force`, rovers saw no commit | The relays did commit, with 5 left of 19. All were listeners, which keep their cells shut with no guards. With 4 left, none names acceptors, and `force` is refused the first time too |
+| Two copies that hand over through one station get "No such file or directory" | Not seen in 36 commands, four at a time from four copies. Such commands [could share a name](bugs/two-thefts-in-one-millisecond.md), which may have been the cause |
+| A theft that was listed by mistake has no documented undo | The manual now has one |
+| Stealing a parked rover that bridges the fence may split it | Not played. The thief has taken that bridge away already |
 
 ## Cases that no longer fit
 

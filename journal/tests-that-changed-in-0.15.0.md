@@ -205,7 +205,7 @@ Only the heartbeat's leak check lost its control, with its phase. Three other co
 | **Three controls of leaks are coarser,** and none shows that the default's kind of fence can fail over 500 runs. `fixed-calls` and `no-noise` act in every open cell | Yes | Find a thin fence that fails, by its `bears`. In `shapes/placer.rs`, name the one fence in the place of `any` | Restored in part. The default's kind of fence fails over 500 runs with half of its relays down, and `placer.rs` names its fence. The audit's two controls still act in every cell |
 | A season's `in-force` allows a run for each relay that fails in mid-run, and any number if the command's station or the whole fleet was struck. `progress` owes nothing while two relays are away | In part | Excuse only a relay that held the change. Work out from the fence's places whom two relays serve | Open |
 | **The live page's first cluster plays the fence of 11 colours.** On the default fence it passed, but its flood then left no relay running and unheard, so the last part timed out | No | Give the flood a scenario of its own | Restored |
-| **The coarse model checks no longer strike before the gather.** With it `relays_that_lose_their_disks` passed. One deep case was stopped after 164 s of CPU and 3.9 GB, so the cost to CI is not known | No | In `model/bounds.rs`, add `Gather` to `is_key`, and time `.ci/steps/model-check` | Open |
+| **The coarse model checks no longer strike before the gather.** With it `relays_that_lose_their_disks` passed. One deep case was stopped after 164 s of CPU and 3.9 GB, so the cost to CI is not known | No | In `model/bounds.rs`, add `Gather` to `is_key`, and time `.ci/steps/model-check` | Restored in 0.16.0. The five deep cases on the fence take 1,130 s of CPU, and up to 6.1 GB each |
 
 Four more changes have no row, and weaken no rule. `free_relays` lets a move take one more epoch, to pass the vote on. A season's crew keeps old hardware until rival changes are settled.
 `plant-bugs` takes any failed seed of `search --changes` for a catch. The audit's parts of a run are three of the contests and the blobs, since the poll is gone.

@@ -39,7 +39,7 @@ The two batches before it had the same kinds, and three more. Rovers that woke j
 
 ## The search
 
-`search --changes --runs 10` takes about 0.9 s of CPU a seed on a fence, and 0.6 s without. On e97f76d1, **19,997 of 20,000 new seeds passed**: 9100000 to 9119999, half of them on a fence, with no excuse for third starts. In 9100006, 9104414 and 9118341, all on a fence, a forced change brought no commit. They were not traced. Of 3,000 on earlier builds, one failed: 5000041, the forced change that is [left](#what-is-left). Two sweeps of 4,500 on 86c257f9 were cut off at ten minutes. A sweep gives its verdict only at its end, so they show nothing.
+`search --changes --runs 10` takes about 0.9 s of CPU a seed on a fence, and 0.6 s without. On e97f76d1, **19,997 of 20,000 new seeds passed**: 9100000 to 9119999, half of them on a fence, with no excuse for third starts. In 9100006, 9104414 and 9118341, all on a fence, a forced change brought no commit. They were traced later, in 9100006: a guard had been given the change, and no other relay ever heard it, as when [an heir jammed the delivery](bugs/the-heir-of-a-dead-end-jammed-the-delivery.md). Since that was mended, a vote that was forced via each station of 40 remnants has always committed in the third run, and 1,500 seeds with 393 forced votes have passed. Of 3,000 on earlier builds, one failed: 5000041, the forced change that is [left](#what-is-left). Two sweeps of 4,500 on 86c257f9 were cut off at ten minutes. A sweep gives its verdict only at its end, so they show nothing.
 
 ## What failed
 

@@ -144,7 +144,8 @@ fn a_fence_is_done_without_only_on_purpose() {
     let settings = settings.replace("\"cells\"", "\"apertures\"");
     dir.write("mesh/scenario.toml", &settings);
     dir.refuses(&format!("{NEXT} --change-schedule"), "--unfenced");
-    printed(dir, &format!("{NEXT} --unfenced"));
+    dir.refuses(&format!("{NEXT} --unfenced"), "`fleet apply --unfenced`");
+    printed(dir, &format!("{NEXT} --unfenced --without-old-quorum"));
 }
 
 #[test]
