@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::moves::{Change, are_scattered, fit_another_place, usual};
 use super::{Answer, Design, Fence, Index, Step};
+use crate::FULL_RANGE;
 
 /// A step is clear once so many probes in a row were not heard, while every answer was.
 /// If one frame in ten is lost, that
@@ -368,7 +369,12 @@ fn stated_clear((fence, station): Own, listener: Index) -> i16 {
     clear_of(fence, fence.path_m(station, listener))
 }
 
+/// A plan rounds each range up to a whole part of the reach, so a step that ends within the path's last part spans it.
 fn clear_of(fence: &Fence, path_m: f64) -> i16 {
-    let clear = fence.design.ladder().short_of(path_m);
+    let part_m = fence.design.reach_m / f64::from(FULL_RANGE);
+    let clear = fence
+        .design
+        .ladder()
+        .short_of(part_m * libm::floor(path_m / part_m));
     clear.map_or(-1, |it| it.0.into())
 }
