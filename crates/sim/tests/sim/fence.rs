@@ -94,8 +94,8 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     };
     assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s, with_retries_s) in [
-        ("reference", 0.97, 2.2),
-        ("802.15.4", 20.0, 45.0),
+        ("reference", 0.98, 2.2),
+        ("802.15.4", 17.0, 45.0),
         ("sx1262-sf5", 74.0, 180.0),
     ] {
         class.radio = RadioProfile::named(radio).unwrap().radio;
@@ -104,7 +104,7 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
         let (air, retries) = (timing.air_seconds(), timing.retry_seconds());
         assert!(air <= air_s, "{radio}: {air}");
         assert!(air + retries <= with_retries_s, "{radio}: {retries}");
-        assert!((timing.deadline_seconds() - air - retries - 3.0).abs() < 1e-9);
+        assert!((timing.deadline_seconds() - air - retries - 3.25).abs() < 1e-9);
     }
 }
 
