@@ -165,6 +165,23 @@ fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without(
     }
 }
 
+/// Whether no chain of links joins the listeners that are left, so that no word can pass.
+fn is_break(scenario: &Scenario, down: &[StationId]) -> bool {
+    let (hearers, mut left) = (
+        scenario.mesh().hearers(),
+        scenario.west_to_east(Role::Relay),
+    );
+    left.retain(|it| !down.contains(it));
+    let is_listener = |id: &StationId| scenario.station(*id).colour.is_some();
+    let mut reached = Vec::from_iter(left.iter().copied().find(is_listener));
+    while let Some(from) = reached.pop() {
+        reached.extend(left.extract_if(.., |it| {
+            *it == from || hearers[usize::from(from)].contains(it)
+        }));
+    }
+    left.iter().any(is_listener)
+}
+
 /// Floods each stretch of `listeners` in turn. Returns, for those that leave most rovers with reservations, the
 /// first listener of each after which one of those rovers was not counted, or not told.
 fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -> Vec<usize> {
@@ -190,6 +207,7 @@ fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -
         is_quorum && !admitted.iter().all(is_counted)
     };
     let floods = all.windows(listeners).enumerate().step_by(step);
+    let floods = floods.filter(|it| !is_break(scenario, it.1));
     let costly = Vec::from_iter(floods.filter(costs_rovers).map(|(first, _)| first));
     assert!(tried >= 3, "too few floods leave most rovers a cell");
     costly
@@ -214,8 +232,7 @@ fn rows_come_in_from_both_ends_of_a_detour() {
 }
 
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_a_flood_of_two_kilometres_costs_no_rover_that_has_entered() {
-    let costly = floods_that_cost_rovers(&canyon(300, 8_000.0, 1), 17, 4);
+fn a_flood_of_two_kilometres_costs_no_rover_that_has_entered() {
+    let costly = floods_that_cost_rovers(&canyon(300, 8_000.0, 1), 17, 2);
     assert!(costly.is_empty(), "the flood has cost rovers: {costly:?}");
 }

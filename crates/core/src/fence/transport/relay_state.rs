@@ -226,7 +226,10 @@ impl Drafter for RelayState {
     fn draft(&self, entries: &[VoterEntry], gather: &Gather) -> Text {
         let (run, rows, load) = (self.run, self.by_alias(gather), self.timetable.load());
         let (fixed, stations) = (self.entrants(entries), self.timetable.format().stations);
-        let down = (0..stations).filter(|&it| !gather.has_station(it));
+        // Word of a relay travels with the rows, and can be lost with them. Its own entry is proof too.
+        let entered = entries.iter().filter(|it| !it.has_moved);
+        let entered = BTreeSet::from_iter(entered.map(|it| usize::from(it.station)));
+        let down = (0..stations).filter(|it| !gather.has_station(*it) && !entered.contains(it));
         let mut down = Vec::from_iter(down.map(|it| self.id_of(it as Index)));
         down.sort_unstable();
         let mut holders = vec![0; (load.rovers + stations).div_ceil(8)];

@@ -68,7 +68,7 @@ fn every_entry_reads_back_and_fits_its_frame() {
                 disk,
             };
             assert_eq!(unpack(9, pack(entrant, 8), 8), entrant);
-            assert!(pack(entrant, 8) < 1 << (crate::fence::frames::VOTER_ENTRY - 1));
+            assert!(pack(entrant, 8) < 1 << (crate::fence::frames::VOTER_ENTRY - 2));
         }
     }
 }

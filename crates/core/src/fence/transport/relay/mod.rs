@@ -118,6 +118,8 @@ pub struct VoterEntry {
     pub statement: u64,
     /// Whether it holds the root's announcement.
     pub is_holder: bool,
+    /// Whether it is not where it was surveyed, and so is named as down.
+    pub has_moved: bool,
 }
 
 /// A relay's [`Route`]. A method would borrow its parts too.
@@ -279,6 +281,8 @@ impl Relay {
             }
             VoterEntries => self.sign_entry(),
             Gather if block.is_retry && self.retry == Retry::Asked => self.gathering.recall(route),
+            // It may lack a shore's entries, and would report too few. So it leaves the choice to the retry.
+            Pool if timetable.is_quick(block) && self.has_flood_since_watch() => {}
             Pool if !block.is_retry || self.plays_retry() => {
                 let frames = [self.gathering.frames_heard(), self.entries.frames_heard()];
                 let heard = (frames, block.is_retry);
@@ -341,6 +345,12 @@ impl Relay {
         self.retry == Retry::Asked && !(chooses && self.spread.follows_own_list())
     }
 
+    /// Each station has a slot of its own in the voters' entries, so those are a watch too.
+    fn has_flood_since_watch(&self) -> bool {
+        let (roll_call, speakers) = (self.scheduler.roll_call(), self.entries.speakers());
+        roll_call.is_flood(&roll_call.silent(speakers, speakers.len()))
+    }
+
     /// Ends any naming that is over. After the last, no summons is needed.
     fn settle_list(&mut self) {
         let (timetable, index) = (&self.context.timetable, self.block.index);
@@ -372,10 +382,10 @@ impl Relay {
                 .acceptors_holdings()
                 .is_some_and(|it| it.announcement == 0);
             let holds = self.is_holder() || root_lacks && self.announcement.tag != 0;
-            (self.entries).sign(
-                &self.context,
-                entry << 1 | u64::from(holds && !self.announcement.lacks_keys),
-            );
+            let holds = holds && !self.announcement.lacks_keys;
+            let has_moved = self.link_estimates().has_moved();
+            let statement = entry << 2 | u64::from(has_moved) << 1 | u64::from(holds);
+            self.entries.sign(&self.context, statement);
         }
     }
 
@@ -585,7 +595,7 @@ impl Relay {
             Summons => self.naming.bind(),
             VoterEntries => {
                 // A neighbour's entry is as good as the summons.
-                (self.entries).hear(route, frame.parse::<frames::VoterEntries>()?);
+                (self.entries).hear(route, station?, frame.parse::<frames::VoterEntries>()?);
                 self.naming.bind();
                 self.sign_entry();
             }
@@ -606,7 +616,9 @@ impl Relay {
                     block.stage == Launch,
                 )?;
             }
-            Count => self.votes.hear(route, frame.parse::<frames::Count>()?),
+            Count => self
+                .votes
+                .hear(route, station?, frame.parse::<frames::Count>()?),
             Decision => self.is_decided = true,
             Delivery => self.gathering.hear_delivery(route, frame.parse()?),
             Exchange => (self.exchange).hear(route, station?, offset, &frame.parse()?),
@@ -672,7 +684,7 @@ impl Relay {
     /// Takes its own entry as a voter, which goes under its one list.
     pub fn enter_voter(&mut self, statement: u64) {
         assert!(
-            statement >> (VOTER_ENTRY - 1) == 0,
+            statement >> (VOTER_ENTRY - 2) == 0,
             "a frame has room for it"
         );
         self.entry = Some(statement).filter(|_| self.may_enter());
@@ -724,7 +736,8 @@ impl Relay {
     pub(super) fn entries(&self) -> Vec<VoterEntry> {
         let entry = |(station, statement): (_, u64)| VoterEntry {
             station,
-            statement: statement >> 1,
+            statement: statement >> 2,
+            has_moved: statement & 2 != 0,
             is_holder: statement & 1 == 1,
         };
         Vec::from_iter(self.entries.signers(self.context.format()).map(entry))

@@ -4,6 +4,7 @@
 //! the same statement share one, and each turn goes to the bitmap with the most news. No rover has any part in it.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use super::context::Context;
 use super::route::Route;
@@ -17,6 +18,8 @@ pub(super) struct Tally {
     pages: BTreeMap<(u64, usize), Page>,
     own: Option<(u64, usize)>,
     frames_heard: usize,
+    /// Those that have sent them.
+    speakers: Vec<Index>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,8 +64,15 @@ impl Tally {
         self.frames_heard
     }
 
-    pub fn hear<const BITS: u32>(&mut self, route: Route, frame: Signers<BITS>) {
+    pub fn speakers(&self) -> &[Index] {
+        &self.speakers
+    }
+
+    pub fn hear<const BITS: u32>(&mut self, route: Route, from: Index, frame: Signers<BITS>) {
         self.frames_heard += 1;
+        if let Err(place) = self.speakers.binary_search(&from) {
+            self.speakers.insert(place, from);
+        }
         let page = self.pages.entry((frame.statement, frame.page)).or_default();
         let passed = u64::from(frame.distance <= route.distance);
         for (word, stations) in frame.stations.into_iter().enumerate() {
