@@ -138,7 +138,7 @@ fn a_bare_quorum_in_full_camps_with_few_cells_commits_with_everyone() {
     }
 }
 
-/// Without giving way, each camp would have about half of the frames.
+/// It stays in a quarter of the contests. Without that it would have about a third of the frames.
 #[test]
 fn a_camp_with_two_cells_gives_way_to_one_that_has_only_one_of_them() {
     let mut scenario = canyon(80, 2_000.0, 1);
@@ -161,7 +161,7 @@ fn a_camp_with_two_cells_gives_way_to_one_that_has_only_one_of_them() {
     });
     (0..20).for_each(|_| _ = sim.play_run(&mut count));
     drop(count);
-    assert!(frames[0] > 2 * frames[1] && frames[1] > 0, "{frames:?}");
+    assert!(frames[0] > 4 * frames[1] && frames[1] > 0, "{frames:?}");
 }
 
 #[test]
