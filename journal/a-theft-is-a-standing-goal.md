@@ -35,7 +35,7 @@ The first version counted every draft of `provision` as such a rival, and three 
 **The search.** `tests/epochs/rivals.rs` drives the real commands from three copies, with kills, restarts and cuts, and judges each exit 0 by what the stolen station then commits. A seed fixes the commands and faults, but not the processes' timing, so a failure prints what each command said.
 Its control takes `--no-wait` for a promise, and fails. A model of the commands inside `search` was not built: their decisions read folders and sockets, and the bugs were in those readings.
 
-**Played.** On 36cdcb24, with a load of 40 to 160 on 32 cores, `commands_that_overlap_keep_each_other_s_changes` passed 746 plays of 746, which is what there was time for. It had failed about 1 in 150. Seeds 3 to 38 of the search passed.
+**Played.** On 36cdcb24, with a load of 40 to 160 on 32 cores, `commands_that_overlap_keep_each_other_s_changes` passed 746 plays of 746, which is what there was time for. It had failed about 1 in 150. On f6b9e899 it passed 742 more of 742. Seeds 3 to 38 of the search passed.
 An independent test found twelve faults in the first version of this design, which the search's first three seeds had passed. It has no rounds by hand, forced votes, rests or upgrades, where most of them lay. Each has its file in `bugs/`.
 
 **Not done.** `first_run` keeps its name, since it is in the JSON and in stored rosters. Its wrong readers in the commands are gone.

@@ -240,7 +240,7 @@ No promise has gained an exception. `check`, `faults verify`, `search --changes`
 | The twins of real daemons play no retry, since their fences are too short for one. Those of `twins.rs` do | No | Give `slow_algorithm.rs` a fence with `retry_seconds() > 0`, which takes about 40 daemons |
 | **Progress excuses what its page does not.** The page has lost its sentence on a missed change. With no fence the judges still pass over it, and on a fence they do for a station that was cut off while the runs moved | In part | Remove `lacks_epoch`, or name those two cases under Progress | Narrowed: a cut on a fence excuses no missed change |
 | A season's `in-force` excuses a late theft by any fault from the start of its wait | Yes | In `crew.py`, set `since` for a theft too | Restored |
-| Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits | Open |
+| Three model checks of changes in a row are gone, with four controls. Seeded searches have their place, and those are not exhaustive | Yes | Add two commands in a row and a theft to `search/tests/voting`, with the control that a theft waits | Restored in 0.16.0, as `search/tests/commands.rs` |
 | A season's `orders` takes `withdrawn` for any MQTT order to a rover that has left, even one that this rover had confirmed | Not as looser | In `is_true_of`, add `and not any(has_shown_receipt(record, order["to"], it) for it in carriers)` to that case | Restored |
 | `console.mjs` no longer checks that every rover has a planned mark, or the words for a planned place. It takes any number of low batteries, where it took one | No | Assert that `.mark.planned` and `.mark.reported` add up to the rovers, and pin the number of `.mark.low.named` | Restored. A unit test has the words |
 | `slow_down` in `epochs/periods.rs` no longer makes the second run end after the period does | No | None as it was, since `in_turn_with` has gone. Give `ahead_of` a case whose run starts before the period does | Restored: `a_calendar_moves_just_until_…` compares `ahead_of` with a plain search |
