@@ -16,4 +16,4 @@
 
 **Cost.** The window's retries add 3.5 s to the deadline of 800 rovers with 128 bytes each. Its air falls from 4.9 to 4.4 s.
 
-**Tests.** `a_relay_that_lacks_one_sum_passes_the_later_generations_on` and `a_window_whose_spread_fails_is_retried`.
+**Tests.** `a_relay_that_lacks_one_sum_passes_the_later_generations_on` and `a_window_whose_exchange_fails_is_retried`.
