@@ -8,6 +8,6 @@
 
 **Fix.** The run allows for it too. The census of 800 is no longer, since its crowd's rows fit the turns that blobs already need.
 
-**Left.** Rows still go in a fixed order, so a crowd beyond its class can lose the same ones in each run.
+Rows also went in a fixed order, so a crowd beyond its class lost the same ones in each run. The order now begins at a number that follows from the run.
 
-**Test.** `one_cell_has_turns_for_all_the_long_rows_of_a_depot`.
+**Test.** `one_cell_has_turns_for_all_the_long_rows_of_a_depot`, `rows_that_are_as_far_go_in_the_run_s_order`.

@@ -412,7 +412,7 @@ impl RelayScheduler {
         };
         self.detour = detour(&self.layout, self.station, root, &down, least_pace);
         self.turns = self.roll_call.turns(Layout::turns, speakers);
-        if timetable.load().is_window {
+        if timetable.goes_through() {
             self.through_turns = self.roll_call.turns(Layout::through_turns, speakers);
         }
     }
@@ -465,10 +465,11 @@ impl RelayScheduler {
         };
         // A detour leaves most listeners too few turns for their blobs. So a quick gather or exchange keeps to the waves,
         // and leaves the gap to the retry.
-        let turns = match timetable.is_quick(block) {
-            true if block.stage == Stage::Gather => self.turns,
-            true if block.stage == Stage::Exchange => self.through_turns,
-            _ => self.detour.unwrap_or(self.turns),
+        let takes_rows = matches!(block.stage, Stage::Gather | Stage::Exchange);
+        let turns = match takes_rows && timetable.is_quick(block) {
+            true if timetable.goes_through() => self.through_turns,
+            true => self.turns,
+            false => self.detour.unwrap_or(self.turns),
         };
         let has_turn = |slot: usize| turns >> (slot % CYCLE) & 1 == 1;
         // No watch comes before these waves, and those that bridge a new flood may have no clear turn in them.

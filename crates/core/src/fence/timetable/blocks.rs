@@ -9,7 +9,7 @@ use super::contests::{Contest, Contests};
 use super::law::Law;
 use super::load::Load;
 use super::shape::Shape;
-use super::sizing::{Budget, DUE_SLOTS_A_FRAME, DUE_SLOTS_A_HOP, SLOTS_A_HOP, Sizing, SpreadSize};
+use super::sizing::{Budget, DUE_SLOTS_A_FRAME, SLOTS_A_HOP, Sizing, SpreadSize};
 use super::stage::{Block, Stage};
 use super::waves::CYCLE;
 use crate::fence::ROLL;
@@ -461,6 +461,11 @@ impl Timetable {
         self.load().crosses_twice && !block.is_retry
     }
 
+    /// Whether the quick gather or exchange takes the waves that go through the centre.
+    pub(crate) fn goes_through(&self) -> bool {
+        self.load().is_window || self.budget.is_long
+    }
+
     /// The pieces that every proposal is padded to.
     pub(crate) fn text_pieces(&self) -> usize {
         self.first(Stage::Launch).slots
@@ -482,8 +487,8 @@ impl Timetable {
     /// once it has had time to come from the fence's far end, wherever it does come from.
     pub(crate) fn rows_due(&self, offset: usize, share: f64) -> usize {
         let frames = self.budget.frames;
-        let hops = self.sizing.shape.crossing as f64 * (1.0 - share);
-        let start = self.sizing.shape.first_turns() + (DUE_SLOTS_A_HOP * hops) as usize;
+        let hops = self.sizing.due_hops(self.budget.is_long) as f64 * (1.0 - share);
+        let start = self.sizing.shape.first_turns() + hops as usize;
         let steps = offset
             .checked_sub(start)
             .map_or(0, |it| it / DUE_SLOTS_A_FRAME + 1);

@@ -22,16 +22,27 @@ const OUTWARD: f64 = 0.65;
 const INWARD: f64 = 1.7;
 const QUICK_SPARE_SLOTS: usize = 13;
 
+/// Up to so many frames, a spread has time for each to be lost at the slowest place.
+const LONG_SPREAD: usize = 2 * GENERATION;
+
+/// A quick gather of more frames than this takes the waves that go through the centre. They give each side of the root
+/// a full share of its ear, so a frame costs only what lost frames and their repeats do. On one side the rows then go
+/// against the waves, which takes so many slots more a hop.
+const LONG_GATHER: usize = 2 * CYCLE;
+const THROUGH: f64 = 0.75;
+const AGAINST_THE_WAVES: usize = 2;
+
 /// A detour gives a fifth of all slots to the guard that bridges a flood, and a frame in five that it sends or is
 /// sent is lost. So a frame of the exchange's full play has so many slots more than those of any crossing.
 const PAST_A_FLOOD: f64 = 2.0;
 
-/// In the exchange, a generation's front keeps to these slots a hop, inward and outward, even against the waves.
-pub(super) const FRONT_SLOTS_A_HOP: [usize; 2] = [5, 3];
+/// In the exchange, a generation falls due so many slots later with each hop, inward and outward. Against the waves a
+/// hop takes four. At twice that, far rows catch up with near ones, so a stolen relay cannot tell them by their time.
+pub(super) const FRONT_SLOTS_A_HOP: [usize; 2] = [8, 3];
 
 /// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
 /// a stolen relay could tell it from a near one.
-pub(super) const DUE_SLOTS_A_HOP: f64 = 3.0;
+const DUE_SLOTS_A_HOP: usize = 3;
 pub(super) const DUE_SLOTS_A_FRAME: usize = 3;
 
 /// With a longer turnaround, relays send much again before they can know that a neighbour has sent it.
@@ -85,6 +96,8 @@ pub(crate) struct Budget {
     pub few_rovers: usize,
     /// The frames that hold every rover's row.
     pub(super) frames: usize,
+    /// Whether they make a [long gather](LONG_GATHER).
+    pub(super) is_long: bool,
     /// The slots of each block, and those of the gather in which rows go first.
     pub(super) blobs: usize,
     /// Two are for the quick play and the full one.
@@ -176,15 +189,23 @@ impl Sizing {
     }
 
     /// Those of both plays toward the root, the quick one first. The last row must fall due there with time to spare.
-    fn inward(&self, frames: usize) -> [usize; 2] {
-        let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing
-            + DUE_SLOTS_A_FRAME * frames
-            + self.lag(frames);
-        let quick = self
-            .quick_crossing(frames, INWARD)
-            .max(due + QUICK_SPARE_SLOTS);
-        let full = self.crossing(frames).max(due + SPARE_SLOTS).max(quick);
+    fn inward(&self, frames: usize, is_long: bool) -> [usize; 2] {
+        let due = self.due_hops(is_long) + DUE_SLOTS_A_FRAME * frames + self.lag(frames);
+        let quick = match is_long {
+            true => self.quick_crossing(frames, THROUGH) + AGAINST_THE_WAVES * self.shape.crossing,
+            false => self.quick_crossing(frames, INWARD),
+        };
+        let quick = quick.max(due + QUICK_SPARE_SLOTS);
+        // A retry keeps to the waves that detours are laid for.
+        let least = quick.max(self.quick_crossing(frames, INWARD));
+        let full = self.crossing(frames).max(due + SPARE_SLOTS).max(least);
         [quick, full].map(|it| self.shape.first_turns() + it)
+    }
+
+    /// The slots by which a row falls due later at the root than at the fence's far end.
+    pub fn due_hops(&self, is_long: bool) -> usize {
+        let slots = DUE_SLOTS_A_HOP.max((SLOTS_A_HOP + AGAINST_THE_WAVES) * usize::from(is_long));
+        slots * self.shape.crossing
     }
 
     /// The slots that so many frames lose to a slow turnaround.
@@ -253,9 +274,10 @@ impl Sizing {
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
         let of_one_cell = of_one_cell.max(crowd * usize::from(load.row_size == RowSize::Full));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
+        let is_long = load.crosses_twice && frames > LONG_GATHER;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
         // A snapshot that the acceptors lack goes first, also in the quick play. The rows have what follows.
-        let fetch = self.inward(replica)[1];
+        let fetch = self.inward(replica, false)[1];
         let is_full = load.row_size == RowSize::Full;
         let has_time = !load.fetch_displaces_rows && (is_full || !load.crosses_twice);
         let after_fetch = self.crossing(frames) * usize::from(has_time);
@@ -263,7 +285,7 @@ impl Sizing {
         let handing_on = |turns: usize| {
             shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns
         };
-        let [quick, full] = self.inward(frames + inward.max(2 * urgent));
+        let [quick, full] = self.inward(frames + inward.max(2 * urgent), is_long);
         let gather = [
             quick.max(handing_on(of_one_cell - 1)),
             full.max(fetch + after_fetch)
@@ -278,8 +300,9 @@ impl Sizing {
             has_time_for_state,
             few_rovers: load.rovers / CAMPS_THAT_SHARE_A_STATE * usize::from(shares_state),
             frames,
+            is_long,
             blobs: self.poll_slots(turns),
-            rows: self.inward(frames),
+            rows: self.inward(frames, is_long),
             gather,
             fetch: [fetch, gather[1] - after_fetch],
             pool: POOL_SLOTS * frames.div_ceil(FRAMES_A_POOL),
@@ -305,7 +328,10 @@ impl Sizing {
         let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
         // Each generation ends with a few sums that are no news to someone.
         let frames = pieces + 2 * pieces.div_ceil(GENERATION);
-        let quick = self.quick_crossing(frames, OUTWARD);
+        // The pace is that of the slowest place, and all others make up for their losses as they go. What is left
+        // of those is luck, which grows only with the root of a long text.
+        let luck = libm::sqrt((LONG_SPREAD as f64 / frames as f64).min(1.0));
+        let quick = self.quick_crossing(frames, OUTWARD * luck);
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
         let few = (SHORT_TEXT_LEN / piece_len).max(12);
@@ -313,7 +339,12 @@ impl Sizing {
         (pieces <= MAX_PIECES).then_some(SpreadSize {
             piece_len,
             pieces,
-            slots: [quick, self.crossing(frames).max(least).max(quick)],
+            slots: [
+                quick,
+                self.crossing(frames)
+                    .max(least)
+                    .max(self.quick_crossing(frames, OUTWARD)),
+            ],
         })
     }
 

@@ -19,6 +19,9 @@ pub(crate) const CYCLE: usize = u64::BITS as usize;
 /// How many waves pass a place in a cycle. It is odd, so no two slots have the waves in one place.
 const WAVES: u64 = 27;
 
+/// The same for those that go through the centre. Their hops are shorter, which lets news go against them sooner.
+const THROUGH_WAVES: u64 = 23;
+
 /// A fence that the root mostly reaches measures a greater pace, but rovers hear only the waves.
 pub(super) const BEST_PACE: usize = 2 * WAVES as usize;
 
@@ -100,7 +103,10 @@ impl Waves {
             end.unwrap_or(0),
         );
         let from_end = Vec::from_iter(from_end_m.iter().map(|it| it / reach_m));
-        let (sides, moves) = (vec![false; places.len()], [0.0, hop(turnaround)]);
+        let (sides, moves) = (
+            vec![false; places.len()],
+            [0.0, hop(THROUGH_WAVES, turnaround)],
+        );
         Waves {
             through_turns: give_turns(links, &from_end, &sides, &is_guard, moves),
             from_middle_m: first.from_middle_m.clone(),
@@ -134,7 +140,7 @@ impl Waves {
             }
         };
         let depths_m = distances(places, [BROAD_LINK * reach_m, link_m], centre);
-        let (slowness, hop) = (turnaround.min(SLOWEST), hop(turnaround));
+        let (slowness, hop) = (turnaround.min(SLOWEST), hop(WAVES, turnaround));
         let depths = Vec::from_iter(depths_m.iter().map(|it| it / reach_m));
         let turns = give_turns(links, &depths, &sides, is_guard, [start, hop]);
         let hearers = |it: usize| links[it].iter().map(|&it| usize::from(it));
@@ -171,9 +177,9 @@ impl Waves {
     }
 }
 
-/// The reaches that a wave moves in a slot.
-fn hop(turnaround: u64) -> f64 {
-    WAVELENGTH * ((WAVES / turnaround.min(SLOWEST)) | 1) as f64 / CYCLE as f64
+/// The reaches that each of so many `waves` a cycle moves in a slot.
+fn hop(waves: u64, turnaround: u64) -> f64 {
+    WAVELENGTH * ((waves / turnaround.min(SLOWEST)) | 1) as f64 / CYCLE as f64
 }
 
 /// For stations so many reaches deep, and waves that have a `start` and move a `hop` of reaches in each slot.

@@ -11,9 +11,11 @@
 use alloc::vec::Vec;
 
 use super::held::{Held, HeldRows};
+use crate::Run;
 use crate::fence::Index;
 use crate::fence::frames::{ASKS, Ask, Format, ListSize, Row, RowList, RowNumbers};
 use crate::snapshot::hash;
+use crate::wire::mix::mix;
 
 /// In tens of metres. A row that a relay has sent counts as this much further on, so others get a turn.
 const REPEAT: i32 = 10;
@@ -30,16 +32,17 @@ pub struct Gather {
 pub(super) struct Turn {
     /// How near the root it brings a row.
     pub front: u16,
-    /// The rovers' numbers below this are due.
+    /// So many of the rovers' numbers are due, in the run's order.
     pub due: usize,
     /// Whether it also takes rows that the relay has heard only from nearer the root.
     pub is_central: bool,
 }
 
 impl Gather {
-    pub(super) fn new(format: &Format) -> Gather {
+    pub(super) fn new(format: &Format, run: Run) -> Gather {
         let numbers = RowNumbers::of(format);
-        let rows = HeldRows::new(numbers.end, numbers.rovers);
+        let first = mix(0, run) as u32 as usize % numbers.rovers;
+        let rows = HeldRows::new(numbers.end, numbers.rovers, first);
         Gather { numbers, rows }
     }
 
@@ -131,7 +134,8 @@ impl Gather {
             // A battery's level may go outward, since its station's place is public.
             let is_level = number >= self.numbers.rovers + ASKS;
             let is_on_its_way = turn.is_central || is_level || it.rear >= turn.front.into();
-            let is_due = number < turn.due || number >= self.numbers.rovers && turn.due > 0;
+            let is_due =
+                self.rows.place(number) < turn.due || number >= self.numbers.rovers && turn.due > 0;
             is_report || is_due && is_on_its_way || number >= self.numbers.first_station
         })
     }

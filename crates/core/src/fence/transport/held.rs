@@ -20,6 +20,8 @@ pub(super) struct HeldRows {
     loose: Vec<u32>,
     /// The numbers below this are of entries.
     entries: usize,
+    /// The entry that goes first. It follows from the run, so a gather that is short of time leaves out others in each.
+    first: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -37,14 +39,27 @@ pub(super) struct Held {
 }
 
 impl HeldRows {
-    pub fn new(numbers: usize, entries: usize) -> Self {
+    pub fn new(numbers: usize, entries: usize, first: usize) -> Self {
         let (rows, bytes) = (vec![None; numbers], Vec::new());
         HeldRows {
             rows,
             bytes,
             entries,
+            first,
             loose: Vec::new(),
             bounds: vec![i32::MIN; numbers.div_ceil(GROUP)],
+        }
+    }
+
+    /// Where `number` comes in the run's order. The numbers after the entries keep theirs.
+    pub fn place(&self, number: usize) -> usize {
+        self.rotate(number, self.entries - self.first)
+    }
+
+    fn rotate(&self, number: usize, by: usize) -> usize {
+        match number + by {
+            _ if number >= self.entries => number,
+            moved => moved.checked_sub(self.entries).unwrap_or(moved),
         }
     }
 
@@ -63,7 +78,7 @@ impl HeldRows {
         rows.filter_map(|(number, it)| Some((number, it.as_ref()?)))
     }
 
-    /// The rows with a front `beyond` that which are `wanted`, from the greatest down and then by number. A
+    /// The rows with a front `beyond` that which are `wanted`, from the greatest down and then by place. A
     /// frame takes few, so a group is looked into only when its bound comes up.
     pub fn farthest_first(
         &self,
@@ -71,7 +86,12 @@ impl HeldRows {
         wanted: impl Fn(usize, &Held) -> bool,
     ) -> impl Iterator<Item = (usize, &Held)> {
         let key = |front: i32, number: usize, is_row: bool| {
-            i64::from(front) << 32 | i64::from(!((number as u32) << 1 | u32::from(is_row)))
+            let place = self.place(number) as u32;
+            i64::from(front) << 32 | i64::from(!(place << 1 | u32::from(is_row)))
+        };
+        let earliest = |group: usize| match group == self.first / GROUP {
+            true => self.first,
+            false => group * GROUP,
         };
         let groups = self
             .bounds
@@ -79,16 +99,17 @@ impl HeldRows {
             .enumerate()
             .filter(|&(_, &bound)| bound > beyond);
         let mut heap = Vec::with_capacity(self.bounds.len() + 8 * GROUP);
-        heap.extend(groups.map(|(group, &bound)| key(bound, group * GROUP, false)));
+        heap.extend(groups.map(|(group, &bound)| key(bound, earliest(group), false)));
         let mut heap = BinaryHeap::from(heap);
         core::iter::from_fn(move || {
             loop {
                 let next = !heap.pop()? as u32 as usize;
-                let number = next >> 1;
+                let number = self.rotate(next >> 1, self.first);
                 if next & 1 == 1 {
                     return Some((number, self.get(number)?));
                 }
-                let rows = self.range(number..self.rows.len().min(number + GROUP));
+                let start = number - number % GROUP;
+                let rows = self.range(start..self.rows.len().min(start + GROUP));
                 heap.extend(
                     rows.filter(|&(number, it)| it.front > beyond && wanted(number, it))
                         .map(|(number, it)| key(it.front, number, true)),
@@ -144,6 +165,16 @@ fn loosen(loose: &mut Vec<u32>, number: usize) {
 }
 
 #[test]
+fn rows_that_are_as_far_go_in_the_run_s_order() {
+    for first in [0, 5, 32, 69] {
+        let mut rows = HeldRows::new(80, 70, first);
+        (0..80).for_each(|it| _ = rows.take(it, &[], 7));
+        let order = rows.farthest_first(0, |_, _| true).map(|it| it.0);
+        assert!(order.eq((first..70).chain(0..first).chain(70..80)));
+    }
+}
+
+#[test]
 fn a_copy_s_entry_never_displaces_one_that_counts_toward_a_quorum() {
     use crate::snapshot::Caveat;
     let sound = Entry::of_lags(9, [0; 2], None, Default::default()).unwrap();
@@ -154,7 +185,7 @@ fn a_copy_s_entry_never_displaces_one_that_counts_toward_a_quorum() {
     });
     assert!(copied > sound, "bytes alone would keep the copy's");
     for order in [[sound, copied], [copied, sound]] {
-        let mut rows = HeldRows::new(1, 1);
+        let mut rows = HeldRows::new(1, 1, 0);
         order.iter().for_each(|it| _ = rows.take(0, it, 0));
         assert_eq!(rows.bytes(rows.get(0).unwrap()), sound);
     }

@@ -23,7 +23,7 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(context: &Context) -> Gathering {
         Gathering {
-            rows: Gather::new(context.format()),
+            rows: Gather::new(context.format(), context.run),
             blobs: BlobBuffer::new(&context.timetable),
             frames_heard: 0,
         }
