@@ -10,4 +10,4 @@
 
 **Fix.** It picks by the generations' sizes. The census of 800 now has two generations too, so that gains as well.
 
-**Test.** `spare_sums_make_up_for_those_that_each_generation_has_lacked`.
+**Test.** `a_short_last_generation_gets_only_its_share_of_the_spare_sums`.

@@ -22,9 +22,6 @@ const OUTWARD: f64 = 0.65;
 const INWARD: f64 = 1.7;
 const QUICK_SPARE_SLOTS: usize = 13;
 
-/// Up to so many frames, a spread has time for each to be lost at the slowest place.
-const LONG_SPREAD: usize = 2 * GENERATION;
-
 /// A quick gather of more frames than this takes the waves that go through the centre. They give each side of the root
 /// a full share of its ear, so a frame costs only what lost frames and their repeats do. On one side the rows then go
 /// against the waves, which takes so many slots more a hop.
@@ -328,10 +325,7 @@ impl Sizing {
         let pieces = (self.load.longest_text(self.shape.stations) + OVERHEAD).div_ceil(piece_len);
         // Each generation ends with a few sums that are no news to someone.
         let frames = pieces + 2 * pieces.div_ceil(GENERATION);
-        // The pace is that of the slowest place, and all others make up for their losses as they go. What is left
-        // of those is luck, which grows only with the root of a long text.
-        let luck = libm::sqrt((LONG_SPREAD as f64 / frames as f64).min(1.0));
-        let quick = self.quick_crossing(frames, OUTWARD * luck);
+        let quick = self.quick_crossing(frames, OUTWARD);
         // Past acceptors that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
         let few = (SHORT_TEXT_LEN / piece_len).max(12);
@@ -339,12 +333,7 @@ impl Sizing {
         (pieces <= MAX_PIECES).then_some(SpreadSize {
             piece_len,
             pieces,
-            slots: [
-                quick,
-                self.crossing(frames)
-                    .max(least)
-                    .max(self.quick_crossing(frames, OUTWARD)),
-            ],
+            slots: [quick, self.crossing(frames).max(least).max(quick)],
         })
     }
 

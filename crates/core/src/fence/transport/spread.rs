@@ -44,8 +44,6 @@ pub(super) struct Spread {
     neighbours: BTreeMap<Index, Neighbour>,
     /// The sums that a rover beside it could have heard too. A rover sleeps through the launch.
     sums_heard: usize,
-    /// By generation, those that it has sent or has heard from further out. A rover at the fence's end hears no others.
-    aired: BTreeMap<usize, usize>,
 }
 
 /// How far it had got, and the slot of the block in which it said so.
@@ -151,7 +149,6 @@ impl Spread {
 
     pub fn note_sent(&mut self, offset: usize, draw: u64) {
         if let Some(share) = self.due(offset, draw) {
-            *self.aired.entry(share.generation).or_default() += 1;
             self.passed.add(share);
         }
     }
@@ -171,14 +168,6 @@ impl Spread {
         let (own, neighbours) = (self.blob.progress(), self.neighbours.values());
         let fresh = neighbours.filter(|it| it.offset + FRESH_SLOTS >= offset);
         let fresh = fresh.map(|it| it.progress);
-        // One that has missed an earlier generation is not helped by passing the last on. It gets half the turns, since
-        // one that hears badly must not hold up the rest.
-        let straggler = fresh.clone().min().map(|it| it / GENERATION);
-        if let Some(generation) = straggler.filter(|_| self.blob.is_whole() && draw >> 63 == 0)
-            && generation < (own - 1) / GENERATION
-        {
-            return self.blob.share(generation, draw);
-        }
         // At a fence's end nobody passes sums on, so its rovers would get only the first generations.
         let first = match fresh
             .clone()
@@ -200,22 +189,11 @@ impl Spread {
         let behind = fresh.filter(|&it| self.blob.is_ahead_of(it));
         let generation = match behind.min() {
             Some(slowest) => slowest / GENERATION,
-            None if self.blob.is_whole() => self.least_aired(draw)?,
+            // Rovers cannot say what they lack, so each piece is as likely. The last generation may be short.
+            None if self.blob.is_whole() => (draw >> 32) as usize % own / GENERATION,
             None => own.saturating_sub(1) / GENERATION,
         };
         self.blob.share(generation, draw)
-    }
-
-    /// Rovers cannot say what they lack. It is likeliest to be of the generation that has had the fewest sums for its
-    /// pieces, of which the last may have few.
-    fn least_aired(&self, draw: u64) -> Option<usize> {
-        let pieces = self.blob.pieces();
-        (0..pieces.div_ceil(GENERATION)).min_by_key(|it| {
-            let aired = self.aired.get(it).copied().unwrap_or(0);
-            let width = GENERATION.min(pieces - it * GENERATION);
-            let share = aired * GENERATION * GENERATION / (width + SPARE_SUMS);
-            (share, mix(draw, *it as u64))
-        })
     }
 
     /// The `nth` piece alone, for the launch that follows the locks.
@@ -248,7 +226,6 @@ impl Spread {
         let progress = piece.progress;
         self.neighbours.insert(from, Neighbour { progress, offset });
         if piece.distance >= own_distance {
-            *self.aired.entry(piece.share.generation).or_default() += 1;
             self.passed.add(piece.share.bare());
         }
         self.add(piece);
@@ -314,31 +291,13 @@ fn a_relay_that_lacks_one_sum_passes_the_later_generations_on() {
 }
 
 #[test]
-fn a_neighbour_that_has_missed_an_early_generation_is_helped_while_the_last_passes() {
-    let blob = Blob::pack_padded(&0, &0, 16, 3 * GENERATION).unwrap();
-    let mut spread = Spread::default();
-    (0..2 * GENERATION).for_each(|it| _ = spread.passed.add(blob.row(it).unwrap()));
-    let (progress, offset) = (GENERATION - 1, 0);
-    spread.blob = blob;
-    spread.neighbours.insert(1, Neighbour { progress, offset });
-    let sums = Vec::from_iter((0..100).filter_map(|it| spread.due(0, mix(0, it))));
-    for generation in [0, 2] {
-        assert!(sums.iter().filter(|it| it.generation == generation).count() > 30);
-    }
-}
-
-#[test]
-fn spare_sums_make_up_for_those_that_each_generation_has_lacked() {
+fn a_short_last_generation_gets_only_its_share_of_the_spare_sums() {
     let blob = Blob::pack_padded(&0, &0, 16, GENERATION + 4).unwrap();
-    let mut spread = Spread {
+    let spread = Spread {
         passed: blob.clone(),
         blob,
-        aired: BTreeMap::from([(0, 20), (1, 10)]),
         ..Spread::default()
     };
-    (0..18).for_each(|it| spread.note_sent(0, mix(0, it)));
-    let owed = [GENERATION, 4].map(|it| it + SPARE_SUMS);
-    assert!(spread.aired.values().eq(&owed));
-    (0..48).for_each(|it| spread.note_sent(0, mix(1, it)));
-    assert!(spread.aired.values().eq(&owed.map(|it| 2 * it)));
+    let sums = (0..900).filter_map(|it| spread.due(0, mix(0, it)));
+    assert!((50..150).contains(&sums.filter(|it| it.generation == 1).count()));
 }
