@@ -463,7 +463,7 @@ impl Timetable {
 
     /// Whether the quick gather or exchange takes the waves that go through the centre.
     pub(crate) fn goes_through(&self) -> bool {
-        self.load().is_window || self.budget.is_long
+        self.load().is_window || self.budget.goes_through
     }
 
     /// The pieces that every proposal is padded to.
@@ -487,7 +487,7 @@ impl Timetable {
     /// once it has had time to come from the fence's far end, wherever it does come from.
     pub(crate) fn rows_due(&self, offset: usize, share: f64) -> usize {
         let frames = self.budget.frames;
-        let hops = self.sizing.due_hops(self.budget.is_long) as f64 * (1.0 - share);
+        let hops = self.sizing.due_hops(self.budget.goes_through) as f64 * (1.0 - share);
         let start = self.sizing.shape.first_turns() + hops as usize;
         let steps = offset
             .checked_sub(start)

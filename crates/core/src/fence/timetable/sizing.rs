@@ -22,12 +22,17 @@ const OUTWARD: f64 = 0.65;
 const INWARD: f64 = 1.7;
 const QUICK_SPARE_SLOTS: usize = 13;
 
-/// A quick gather of more frames than this takes the waves that go through the centre. They give each side of the root
-/// a full share of its ear, so a frame costs only what lost frames and their repeats do. On one side the rows then go
-/// against the waves, which takes so many slots more a hop.
-const LONG_GATHER: usize = 2 * CYCLE;
+/// The waves that go through the centre give each side of the root a full share of its ear, so a frame costs only so
+/// many slots more for lost frames and their repeats. But on one side rows go against them, which takes more a hop.
 const THROUGH: f64 = 0.75;
 const AGAINST_THE_WAVES: usize = 2;
+
+/// With no more frames of rows than this, a gather's time is set by its blobs, which hops hold up more than pace does.
+const FEW_FRAMES: usize = CYCLE / 4;
+
+/// A gather of up to so many frames keeps the time that the other waves would need. That holds the longer rows of a
+/// morning's first run, even if all stand on one side of the root.
+const SHORT_GATHER: usize = 2 * CYCLE;
 
 /// A detour gives a fifth of all slots to the guard that bridges a flood, and a frame in five that it sends or is
 /// sent is lost. So a frame of the exchange's full play has so many slots more than those of any crossing.
@@ -93,8 +98,8 @@ pub(crate) struct Budget {
     pub few_rovers: usize,
     /// The frames that hold every rover's row.
     pub(super) frames: usize,
-    /// Whether they make a [long gather](LONG_GATHER).
-    pub(super) is_long: bool,
+    /// Whether their quick play takes the waves that go through the centre.
+    pub(super) goes_through: bool,
     /// The slots of each block, and those of the gather in which rows go first.
     pub(super) blobs: usize,
     /// Two are for the quick play and the full one.
@@ -186,9 +191,9 @@ impl Sizing {
     }
 
     /// Those of both plays toward the root, the quick one first. The last row must fall due there with time to spare.
-    fn inward(&self, frames: usize, is_long: bool) -> [usize; 2] {
-        let due = self.due_hops(is_long) + DUE_SLOTS_A_FRAME * frames + self.lag(frames);
-        let quick = match is_long {
+    fn inward(&self, frames: usize, goes_through: bool) -> [usize; 2] {
+        let due = self.due_hops(goes_through) + DUE_SLOTS_A_FRAME * frames + self.lag(frames);
+        let quick = match goes_through && frames > SHORT_GATHER {
             true => self.quick_crossing(frames, THROUGH) + AGAINST_THE_WAVES * self.shape.crossing,
             false => self.quick_crossing(frames, INWARD),
         };
@@ -200,8 +205,9 @@ impl Sizing {
     }
 
     /// The slots by which a row falls due later at the root than at the fence's far end.
-    pub fn due_hops(&self, is_long: bool) -> usize {
-        let slots = DUE_SLOTS_A_HOP.max((SLOTS_A_HOP + AGAINST_THE_WAVES) * usize::from(is_long));
+    pub fn due_hops(&self, goes_through: bool) -> usize {
+        let slots =
+            DUE_SLOTS_A_HOP.max((SLOTS_A_HOP + AGAINST_THE_WAVES) * usize::from(goes_through));
         slots * self.shape.crossing
     }
 
@@ -271,7 +277,10 @@ impl Sizing {
         let crowd = self.frames_of_rows(len)? * self.reservations / load.rovers;
         let of_one_cell = of_one_cell.max(crowd * usize::from(load.row_size == RowSize::Full));
         let frames = self.frames_of_rows(len)? + shape.stations / len;
-        let is_long = load.crosses_twice && frames > LONG_GATHER;
+        let gain = (INWARD - THROUGH) * frames as f64;
+        let goes_through = load.crosses_twice
+            && frames > FEW_FRAMES
+            && gain > (AGAINST_THE_WAVES * shape.crossing) as f64;
         let inward = outward.max(2 * bundle + state + outward * beside_state);
         // A snapshot that the acceptors lack goes first, also in the quick play. The rows have what follows.
         let fetch = self.inward(replica, false)[1];
@@ -282,7 +291,7 @@ impl Sizing {
         let handing_on = |turns: usize| {
             shape.first_turns() + self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * turns
         };
-        let [quick, full] = self.inward(frames + inward.max(2 * urgent), is_long);
+        let [quick, full] = self.inward(frames + inward.max(2 * urgent), goes_through);
         let gather = [
             quick.max(handing_on(of_one_cell - 1)),
             full.max(fetch + after_fetch)
@@ -297,9 +306,9 @@ impl Sizing {
             has_time_for_state,
             few_rovers: load.rovers / CAMPS_THAT_SHARE_A_STATE * usize::from(shares_state),
             frames,
-            is_long,
+            goes_through,
             blobs: self.poll_slots(turns),
-            rows: self.inward(frames, is_long),
+            rows: self.inward(frames, goes_through),
             gather,
             fetch: [fetch, gather[1] - after_fetch],
             pool: POOL_SLOTS * frames.div_ceil(FRAMES_A_POOL),
