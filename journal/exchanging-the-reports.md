@@ -16,7 +16,7 @@ A row from the west must cross that place eastward, and one from the east westwa
 | With a tenth lost | 712 |
 | With the queues that losses build over 18 hops, about 2√(frames × hops × loss) frames, and the hops themselves | 830 |
 | A model of the design, until 99.5% of all is read | 910 to 1,000 |
-| **Built** | **1,120** |
+| **Built** | **1,100 to 1,160** |
 
 The rest of the time is for the worst place in the worst run, and for the delay that hides how far a row has come.
 
@@ -78,3 +78,20 @@ The retry takes the census's waves and detours. Rovers sleep through it unless r
 - A word of a shortfall first went by the inward sums alone. The centre hears no more of those once a generation has turned, so it asked for ever, and halved the pace.
 
 The losers were only ever in the model, which is not kept.
+
+## What it gave
+
+These are from the `phases` example, with eight readers from one end to the other, on 3 to 6 grounds. With the [polls](the-contests-at-their-floor.md), the window takes 2.3 s. What is not read is nearly all of rovers that no cell heard.
+
+| Case | Runs | Reports read | The worst reader |
+|---|---|---|---|
+| Spread out | 12 | 99.8% | 99% |
+| Packed camps at one end | 12 | 99.0% | 95% |
+| A standing flood of 1,500 m | 16 | 99.4% | 98% |
+| The same on the centre | 24 | 99.5% | 98% |
+| The same with packed camps | 12 | 98.4% | 95% |
+| A flood in mid-run, with the 5% | 30 | 99.5% | 45%, and the next 98% |
+| A side canyon | 9 | 99.8% | 98% |
+| Hairpins, in camps | 9 | 99.4% | 95% |
+| 15% shadowing, in camps | 9 | 99.2% | 95% |
+| LoRa, in 256 s with no retry, for 405 | 9 | 99.0% | 98% |

@@ -31,7 +31,7 @@ const AGAINST_THE_WAVES: usize = 2;
 const FEW_FRAMES: usize = CYCLE / 4;
 
 /// A gather of up to so many frames keeps the time that the other waves would need. That holds the longer rows of a
-/// morning's first run, even if all stand on one side of the root.
+/// first run, even if all stand on one side of the root.
 const SHORT_GATHER: usize = 2 * CYCLE;
 
 /// A detour gives a fifth of all slots to the guard that bridges a flood, and a frame in five that it sends or is
