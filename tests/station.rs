@@ -365,8 +365,8 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(
     let processes = common::fleet::start_fleet_as(program, dir, "");
     let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
-    // The keys in memory stop growing at 2,048, before the first mark that is judged.
-    for last in (49..runs).step_by(50) {
+    // The keys in memory stop growing at 2,048, and the results at 768. So memory is judged 300 runs later than the disk.
+    for last in (49..runs + 300).step_by(50) {
         for input in 0..250 {
             let submission = Submission::add(1).key(format!("{last}-{input}"));
             folder.client().submit(&submission).unwrap();
@@ -381,13 +381,14 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(
         assert!(stacks <= 512);
         marks.push((private, peak, disk, stacks));
     }
-    let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);
+    let after = |runs: u64| marks[runs as usize / 50 - 1];
+    let (half, end) = (after(runs / 2 + 300), after(runs + 300));
     assert!(end.0 <= half.0 + 32 * runs / 1000);
     // Load decides whether the stack of a thread that has ended is still there. It takes 52 KiB.
     let late_stacks = marks.iter().rev().take(3).map(|it| it.3).min();
     assert!(late_stacks <= Some(half.3 + 64));
     // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
-    assert!(end.2 - half.2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
+    assert!(after(runs).2 - after(runs / 2).2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
     end.1
 }
 

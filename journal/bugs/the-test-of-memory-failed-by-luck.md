@@ -19,3 +19,11 @@ The limit and the workload are unchanged.
 **Cost.** A change to the core takes longer to build for the tests.
 
 **What this is not.** The release build is no smaller for it. The test guards against growth of the test build, and does not measure what users run.
+
+## Again, for its growth
+
+**Found by** CI on a busy machine. A station's private memory grew by 36 KiB from run 500 to run 1,000, where 32 are allowed. Three more plays grew by 12, 20 and 32.
+
+**Cause.** The test took every cache to be full by run 500, but a station keeps 768 results. By `mallinfo2`, the heap in use grew from 121 to 136 KiB until then, and was flat afterwards. The rest was the allocator's high-water mark, which moves in steps of 12 to 20 KiB as load has it.
+
+**Fix.** The test plays 300 runs more, and judges memory from run 800 to run 1,300. The span and the limit are the same, and the disk is judged as before.
