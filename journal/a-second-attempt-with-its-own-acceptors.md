@@ -72,7 +72,7 @@ A root that missed the last run used to hand the draft to a senior further out, 
 | | Before | After |
 |---|---|---|
 | Air, 800 rovers | 1.196 s | 1.199 s |
-| Retries | 0.41 s | 1.10 s, or 0.66 s where the period is short |
+| Retries | 0.41 s | 1.13 s, or 0.66 s where the period is short |
 | A relay on the air in a run with a flood | 1.27 s | 1.51 s |
 | Retries on `sx1262-sf5`, on the denser fence | Under 39 s | 101 s |
 
@@ -80,14 +80,15 @@ The deadline is later by what the retries have grown. A run has about 25 more bl
 
 ## Lasting floods
 
-Floods of 2 km that stood from before the run lost none of 246 runs in which a quorum was still joined. The test of such floods had counted the rovers beyond a true break as a cost, which no design can avoid. It now leaves out the floods that part the fence, plays twice as many others, and passes. We did not play that form on the old design.
+Floods of 2 km that stood from before the run were played in 246 runs, and lost none in which a quorum was still joined. The test of such floods had counted the rovers beyond a true break as a cost, which no design can avoid. It now leaves out the floods that part the fence, plays twice as many others, and passes. We did not play that form on the old design.
 
 ## What stands between it and no lost run
 
 On 20 new grounds (`--seed 120000 --fleets 20 --runs 12`), before the fourth rule above, central floods counted 98.6% and lost 3 runs of 240.
 
-- **Two were true breaks.** The flood and the 5% left no link across the middle, so neither half had a quorum. That is the floor, about 1 central flood in 150, and only more guards would lower it.
-- **One was not.** The retry's acceptors locked nothing. It is not traced.
+- **Two were true breaks.** The flood and the 5% left no link across the middle, so neither half had a quorum. That is the floor, about 1 central flood in 200, and only more guards would lower it.
+- **One was not.** The retry's proposer died, among the 5%, just as it was to launch. A long retry now launches before its locks too, as the first attempt does, for 34 ms more.
+- A flood as the voters enter left out one side in one run, which counted 79%. Its lead stood behind the other shore. It is not traced further.
 - A flood during the roll call or the raises shuts the cells on its shores, which costs that run 4 to 7%.
 - A run that follows an abort can have a root that had the reason and lacks the snapshot. No relay may ask for a retry on its snapshot's account, so the snapshot then takes the rows' time.
 - A fleet whose period has no room for a retry still loses runs to floods in mid-run.

@@ -93,6 +93,38 @@ fn nor_does_the_death_of_one_of_its_detour_s_speakers_in_the_retry() {
     }
 }
 
+/// The relay that has last launched.
+struct Proposer(StationId);
+
+impl quiet_mesh_sim::Probe for Proposer {
+    fn plans(&mut self, block: quiet_mesh_sim::Block<'_>) {
+        let speaker = block.plans.iter().position(|it| !it.speak.is_empty());
+        if let (PhaseKind::Launch, Some(id)) = (block.layout.kind, speaker) {
+            self.0 = id as StationId;
+        }
+    }
+}
+
+#[test]
+fn nor_does_that_of_the_retry_s_proposer_at_any_block_of_its_choice() {
+    let scenario = canyon(300, 10_500.0, 1);
+    let (mut sim, mut down) = (fleet(&scenario), flood(&scenario));
+    let mut proposer = Proposer(0);
+    down.iter().for_each(|&id| sim.crash(id));
+    sim.play_run(&mut proposer);
+    down.push(proposer.0);
+    let (owed, mut moments) = (served(&scenario, &down), blocks(&sim));
+    let choice = [PhaseKind::Offers, PhaseKind::Launch, PhaseKind::Locks];
+    moments.retain(|it| it.is_retry && choice.contains(&it.kind));
+    for block in moments {
+        sim.play_to(block.first_slot, &mut ());
+        sim.crash(proposer.0);
+        counts(&mut sim, &owed, block);
+        sim.restart(proposer.0).unwrap();
+        sim.play_run(&mut ());
+    }
+}
+
 #[test]
 fn a_root_that_has_missed_a_run_yields_to_a_neighbour_and_needs_no_retry() {
     let scenario = canyon(300, 7_500.0, 1);

@@ -186,6 +186,11 @@ impl Timetable {
         self.tell_absences(RETRY_ROUNDS);
         self.push::<frames::Gathered>(Stage::Pool, budget.pool);
         self.push::<frames::Offer>(Stage::Offers, rounds);
+        // As in the first attempt, so that the draft outlives its proposer.
+        if self.load().has_long_retry {
+            self.push::<frames::Piece>(Stage::Launch, spread.pieces);
+            self.push::<frames::Offer>(Stage::Offers, rounds);
+        }
         self.push::<frames::Locked>(Stage::Locks, rounds);
         self.push::<frames::Piece>(Stage::Launch, spread.pieces);
         self.push::<frames::Piece>(Stage::Spread, spread.slots[1]);
@@ -454,6 +459,11 @@ impl Timetable {
     pub(crate) fn last_naming(&self) -> usize {
         let namings = self.blocks.iter().filter(|it| it.stage == Stage::Naming);
         namings.take(2).last().expect("every run has one").index
+    }
+
+    /// Whether `block` is a launch that comes before the locks.
+    pub(crate) fn launches_draft(&self, block: &Block) -> bool {
+        block.stage == Stage::Launch && self.blocks[block.index + 1].stage == Stage::Offers
     }
 
     /// Whether `block` is of the first of two attempts.

@@ -83,7 +83,9 @@ impl Spread {
         plain_piece(*id, blob, nth)
     }
 
-    pub fn hear_draft(&mut self, piece: Piece) {
+    /// A retry launches another draft only if the first was not locked.
+    pub fn hear_draft(&mut self, piece: Piece, is_retry: bool) {
+        self.draft.take_if(|it| is_retry && it.0 != piece.text);
         let (id, blob) = self.draft.get_or_insert((piece.text, Blob::default()));
         if *id == piece.text {
             blob.add(piece.share);

@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | `roll` | The roll call, the verdicts and the raises | Who is up, and the list that it would name |
 //! | `hearsay` | Those, the naming and each watch | Who is down, and whether that needs a retry |
-//! | `naming` | The raises and the naming | The run's one list of acceptors |
+//! | `naming` | The raises, each naming and the summons | The list of acceptors that it is bound to |
 //! | `cell` | The call requests, the invitations and the echoes | The reservations |
 //! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The rovers' entries, and the blobs |
 //! | `acceptor` | The offers and the locks | The text to launch |
@@ -16,7 +16,7 @@
 //! The invariants, each asserted where it could break:
 //!
 //! 1. Blocks begin in their order, and each at most once.
-//! 2. Its list of acceptors is fixed before it takes or sends any entry.
+//! 2. It is bound to one list of acceptors before it takes or sends any voter's entry, or locks.
 //! 3. A start that may not be the first of its run makes no entry, and is no acceptor.
 //! 4. A text of its own acceptors never changes.
 //! 5. It takes votes, and word of a quorum, only for a proposal that it follows.
@@ -312,9 +312,9 @@ impl Relay {
                 let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
                 // One whose draft has lost, or that has a list of its own, would only jam another's.
                 let yields = self.scheduler.roll_call().is_in_minority;
-                let launches = |it: &Acceptor| match is_again {
-                    false => it.lock.may_be_chosen(),
-                    true => it.is_chosen() && !yields,
+                let launches = |it: &Acceptor| match timetable.launches_draft(block) {
+                    true => it.lock.may_be_chosen(),
+                    false => it.is_chosen() && !yields,
                 };
                 (self.scheduler).set_proposer(acceptor.is_some_and(launches));
             }
@@ -450,7 +450,9 @@ impl Relay {
             Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
             Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),
             Locks => out.emit(&self.acceptor.as_ref()?.lock.locked()?),
-            Launch if block.nth == 0 => out.emit(&self.spread.draft_piece(offset)?),
+            Launch if context.timetable.launches_draft(block) => {
+                out.emit(&self.spread.draft_piece(offset)?)
+            }
             Launch => out.emit(&self.spread.plain_piece(offset)?),
             Spread => out.emit(
                 &self
@@ -606,7 +608,9 @@ impl Relay {
                     false => lock.hear_locked(frame.parse()?),
                 }
             }
-            Launch if block.nth == 0 => self.spread.hear_draft(frame.parse()?),
+            Launch if context.timetable.launches_draft(block) => {
+                self.spread.hear_draft(frame.parse()?, block.is_retry)
+            }
             Launch | Spread => {
                 (self.spread).hear(
                     frame.parse()?,
