@@ -15,6 +15,6 @@
 | 9 km, with 12 or 16 of 68 relays down | From most stations east of the middle | None of the 17 that were played again |
 | 1.6 km, with 12 to 16 of 28 down | From one guard | None |
 
-**Left.** A guard far off the floor has about three turns in 64. On a short fence its announcement can take up to four runs.
+**Left.** A guard far off the floor has about three turns in 64. On a short fence its announcement could take up to four runs. In 0.16.0 none took over two, on 20 fences of 1.6 km with 10 to 16 relays down. We did not trace which change did that, and `every_guard_of_a_remnant_spreads_an_announcement_in_two_runs` plays four of the fences.
 
 **Tests.** `an_announcement_reaches_all_though_the_fence_has_lost_one_end` and `so_it_does_from_each_station_of_a_remnant`.

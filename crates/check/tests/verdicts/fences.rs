@@ -51,12 +51,12 @@ fn one_rover_is_owed_a_run_by_a_quorum_of_relays_that_know_their_disks() {
     assert_eq!(owed(lose(day(), Wipe, &FENCE), quorum, &[0]), [4, 3]);
     assert_eq!(owed(lose(day(), Wipe, &[3, 4]), quorum, &[0]), [4, 4]);
 
-    // After a gap one run may go to fetching a rover's snapshot, and no second one.
+    // After a gap too, the run that fetches a rover's snapshot is owed.
     let gap = || lose(there(day().play(abort), &[], &[]), Wipe, &FENCE);
-    assert_eq!(owed(gap(), &FENCE, &ALL), [3, 3]);
+    assert_eq!(owed(gap(), &FENCE, &ALL), [6, 3]);
     assert_eq!(
         owed(there(gap().play(abort), &FENCE, &ALL), &FENCE, &ALL),
-        [6, 3]
+        [9, 3]
     );
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quiet_mesh_core::{MemoryStore, PhaseKind, Role, Serial, StationId};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Scenario, generate};
 use quiet_mesh_sim::{Block, Disk, Probe, Sim};
 use rand::prelude::*;
 
@@ -346,8 +346,12 @@ impl Probe for Speaks {
 }
 
 #[test]
-#[should_panic(expected = "a guard is late")]
-fn known_issue_every_guard_of_a_remnant_spreads_an_announcement_in_two_runs() {
-    let runs = runs_past_a_dead_end(&canyon(4, 1_600.0, 1), 12, 1);
-    assert!(runs.iter().all(|&it| it <= Some(2)), "a guard is late");
+fn every_guard_of_a_remnant_spreads_an_announcement_in_two_runs() {
+    for (seed, dead) in (1..=4).flat_map(|seed| [10, 12, 14].map(|dead| (seed, dead))) {
+        let mut scenario = generate::fenced_canyon(4, 1_600.0, seed);
+        generate::scatter(&mut scenario, 1, seed);
+        let runs = runs_past_a_dead_end(&scenario, dead, 1);
+        let is_in_time = runs.iter().all(|it| matches!(it, Some(..=2)));
+        assert!(is_in_time, "a guard is late: {seed}, {dead}: {runs:?}");
+    }
 }
