@@ -14,7 +14,7 @@
 
 **Fix.**
 
-- A proposer launches only if most of its list have heard its offer, and launches again only if it is chosen.
+- A proposer launches only if most of its list have heard its offer. We first let it launch again only if it was chosen, and a test of leaks showed that posts then heard when the locks had failed.
 - On a fence with retries, lists that meet ask for one, and its naming makes them one. A short fence has none, so there each acceptor has a slot of its own.
 - A relay of a short fence that has heard under half of those in its reach takes nobody's turns, and leaves the last launch to the others. Its own rovers still get the reason, from the first launch. This needs no frame from the other side, which may have other keys.
 - A list of who is down is ignored if it adds two stations that the hearer has just heard.
@@ -23,7 +23,7 @@
 
 **After,** in the simulator with a tenth of all frames lost: none of 160 runs with the half-deaf relay is lost, none of 384 with a mended break, and none of 200 with the few frames. A break that passes only the quorum's frames cost nothing in 40 runs.
 
-**Cost.** About 10 ms of air on a short fence. The half-deaf relay is still seldom named in `relays_down`, since it does answer.
+**Cost.** About 10 ms of air on a short fence, and a second on LoRa. A fleet that an earlier release left no time for that keeps the shared slots. The half-deaf relay is still seldom named in `relays_down`, since it does answer.
 
 **Tests.** In `crates/sim/tests/sim/centre.rs`: `a_relay_that_loses_nearly_all_its_frames_…`, `a_break_that_is_mended_in_mid_run_…` and `a_quorum_commits_beside_a_break_…`.
 

@@ -139,7 +139,8 @@ impl Class {
             period_ns.saturating_sub(it.air_ns() + window_ns) / saves(it) / NS_IN_A_MS
         };
         // Only a period that was stated can be too short. Its saves share what these leave.
-        let cuts: [fn(&mut FenceChoices); 4] = [
+        let cuts: [fn(&mut FenceChoices); 5] = [
+            |it| it.lists_share_slots = true,
             |it| (it.row_size, it.fewer_rounds) = (RowSize::Short, 0),
             |it| it.lacks_salts = true,
             |it| it.fetch_displaces_rows = true,
@@ -240,6 +241,7 @@ impl Class {
             shares_blobs: it.shares_blobs,
             crosses_twice: it.crosses_twice,
             has_long_retry: it.has_long_retry,
+            lists_share_slots: it.lists_share_slots,
             is_roomy: it.is_roomy,
             fetch_displaces_rows: it.fetch_displaces_rows,
             has_time_for_urgent: it.has_time_for_urgent,

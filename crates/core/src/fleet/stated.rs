@@ -28,7 +28,7 @@ pub struct Choices {
     pub fence: Option<FenceChoices>,
 }
 
-/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first ten.
+/// The choices of a run on a fence. [`Load`](crate::fence::timetable::Load) explains the first eleven.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -36,6 +36,7 @@ pub struct FenceChoices {
     pub shares_blobs: bool,
     pub crosses_twice: bool,
     pub has_long_retry: bool,
+    pub lists_share_slots: bool,
     pub is_roomy: bool,
     pub fetch_displaces_rows: bool,
     pub has_time_for_urgent: bool,

@@ -500,7 +500,7 @@ impl RelayScheduler {
                 Stage::Offers | Stage::Locks if block.is_retry && self.is_central => {
                     in_heartbeat(offset)
                 }
-                Stage::Offers | Stage::Locks if shape.is_short() => {
+                Stage::Offers | Stage::Locks if timetable.has_slot_for_each_acceptor() => {
                     as_acceptor(&|_| heartbeat_slot == offset % shape.heartbeat_slots)
                 }
                 Stage::Naming if block.is_retry => match offset % timetable.lap() {

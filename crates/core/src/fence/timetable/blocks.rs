@@ -244,8 +244,7 @@ impl Timetable {
     /// A proposer that dies before the second offers is replaced in them. One that dies later has launched once.
     fn choose_proposal(&mut self, pieces: usize) {
         let shape = self.sizing.shape;
-        // With no retry to part them, two lists that meet would jam each other in the slots of their places.
-        let round = match shape.is_short() {
+        let round = match self.has_slot_for_each_acceptor() {
             true => shape.heartbeat_slots,
             false => ACCEPTORS,
         };
@@ -459,6 +458,12 @@ impl Timetable {
     pub(crate) fn last_naming(&self) -> usize {
         let namings = self.blocks.iter().filter(|it| it.stage == Stage::Naming);
         namings.take(2).last().expect("every run has one").index
+    }
+
+    /// Whether each acceptor speaks in its slot of the watch, and not in that of its place on the list. A short fence
+    /// has no retry to merge two lists that meet, which would jam each other in their places.
+    pub(crate) fn has_slot_for_each_acceptor(&self) -> bool {
+        self.sizing.shape.is_short() && !self.load().lists_share_slots
     }
 
     /// Whether `block` is a launch that comes before the locks.

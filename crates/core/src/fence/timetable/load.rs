@@ -38,6 +38,9 @@ pub struct Load {
     pub crosses_twice: bool,
     /// Whether the retry has time for a detour that hangs on one link.
     pub has_long_retry: bool,
+    /// Whether two lists of acceptors share the slots of the offers and the locks on a short fence too. That is only
+    /// for a period that an earlier release filled.
+    pub lists_share_slots: bool,
     /// Whether a long state and an announcement, which seldom meet, have time side by side. A proposal then also has
     /// room to lack a state for one run.
     pub is_roomy: bool,
@@ -82,6 +85,7 @@ impl Load {
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
             crosses_twice: shape.is_some_and(|it| !it.is_short()),
             has_long_retry: false,
+            lists_share_slots: false,
             is_roomy: false,
             fetch_displaces_rows: false,
             has_time_for_urgent: false,

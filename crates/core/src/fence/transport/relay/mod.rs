@@ -314,7 +314,9 @@ impl Relay {
                 let yields = self.scheduler.roll_call().is_in_minority;
                 let launches = |it: &Acceptor| match timetable.launches_draft(block) {
                     true => it.lock.may_be_chosen(),
-                    false => it.is_chosen() && !yields,
+                    false if block.is_retry => it.is_chosen(),
+                    // With no retry, nothing else would tell a post that the locks have failed.
+                    false => (it.is_chosen() || it.lock.may_be_chosen()) && !yields,
                 };
                 (self.scheduler).set_proposer(acceptor.is_some_and(launches));
             }
