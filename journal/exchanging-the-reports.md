@@ -91,7 +91,13 @@ These are from the `phases` example, with eight readers from one end to the othe
 | The same on the centre | 24 | 99.5% | 98% |
 | The same with packed camps | 12 | 98.4% | 95% |
 | A flood in mid-run, with the 5% | 30 | 99.5% | 45%, and the next 98% |
+| The same on six more grounds | 42 | 98.7% | 37%, in one run |
 | A side canyon | 9 | 99.8% | 98% |
 | Hairpins, in camps | 9 | 99.4% | 95% |
 | 15% shadowing, in camps | 9 | 99.2% | 95% |
 | LoRa, in 256 s with no retry, for 405 | 9 | 99.0% | 98% |
+
+We traced both poor runs. In one the flood and a dead neighbour left a gap of 1,983 m, which no relay spans, and each side read its own reports. In the other a listener on the far shore died as the retry began, and was likely the detour's bridge.
+A second leg of the retry, after another watch, would mend that. It would add 2.1 s to every flooded run for about 0.2 points, and was not built.
+
+`plan` meters real plans, so its figures follow: the window takes 0.28 J of a rover and 1.2 J of a relay.

@@ -326,7 +326,9 @@ impl Sizing {
         let handing_on = self.shape.heartbeat_slots.min(SLOTS_A_TURN) * turns + SPARE_SLOTS;
         let quick = self.quick_crossing(frames, OUTWARD).max(handing_on);
         let full = self.crossing(frames) + (PAST_A_FLOOD * frames as f64) as usize;
-        [fronts + quick, fronts + full.max(quick * 3 / 2)]
+        // A retry follows a fault, which may have left a crowd's listener fewer turns.
+        let least = quick + quick / 2 * usize::from(self.load.crosses_twice);
+        [fronts + quick, fronts + full.max(least)]
     }
 
     pub fn spread_with(&self, len: usize) -> Option<SpreadSize> {
