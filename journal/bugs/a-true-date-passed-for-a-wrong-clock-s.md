@@ -10,6 +10,8 @@
 
 **Fix.** A listed input keeps a date that its own log had proven, and both runs of one that it had not, unless the taken log has gone back since. Seed 7003403, the only one of the next 1,000 to fail, showed the need for the second. And a station judges no run of an epoch that it has yet to enter.
 
+Seed 7004861, one of 1,500 more, had a third cause. A listed input kept the doubt about its key that any input gets which comes during a recovery, since only pending ones were held against the gap. That doubt now counts only within the watermark.
+
 **Cost.** None.
 
-**Tests.** `an_older_log_that_has_the_only_snapshot_…` and `an_image_from_an_earlier_epoch_…`.
+**Tests.** `an_older_log_that_has_the_only_snapshot_…`, the two after it, and `an_image_from_an_earlier_epoch_…`.

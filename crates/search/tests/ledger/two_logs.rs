@@ -111,3 +111,25 @@ fn so_it_does_both_runs_of_a_date_that_was_not_proven() {
     );
     assert_eq!(fleet.ask(&receipt, None).receipt.leap(), receipt.leap());
 }
+
+#[test]
+fn a_listed_input_whose_date_was_a_run_old_is_lost_and_can_be_sent_again() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    fleet.restart(X);
+    let input = by(5).key("k").with_new_key(fleet.0[X].node.resend());
+    fleet.play(1);
+    let receipt = fleet.offer_as_it_is(input).unwrap().receipt;
+    let backup = fleet.0[X].store.clone();
+    fleet.cut_off(false);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    fleet.put_back(X, &backup, Kept);
+    assert_eq!(
+        (fleet.play(2), fleet.dropped()),
+        (100, vec![Change::Add(5)])
+    );
+    assert!(fleet.is_lost(&receipt));
+    fleet.offer(crate::again(by(5).key("k"), &receipt)).unwrap();
+    assert_eq!(fleet.play(1), 105);
+}

@@ -383,7 +383,9 @@ impl Inquiry {
         let twin = (receipt.key).map_or(Ok(None), |it| log.find(it, store))?;
         let has_twin = twin.as_ref().is_some_and(|(_, it)| !it.is_dropped());
         if twin.is_some_and(|(_, it)| {
-            it.key_since.is_some() && it.is_dropped() && receipt.number == Some(it.number)
+            self.keeper.may_have_had_key(&it)
+                && it.is_dropped()
+                && receipt.number == Some(it.number)
         }) {
             return self.in_doubt(receipt, receipt.last(), store);
         }

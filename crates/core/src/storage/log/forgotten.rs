@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::follow::Sight;
 use super::keeper::Keeper;
 use super::makeup::Makeup;
+use super::records::Logged;
 use super::standing::Standing;
 use super::{Log, Stamp};
 use crate::algorithms::{Values, by_field};
@@ -113,6 +114,12 @@ impl Log {
 }
 
 impl Keeper {
+    /// Whether a row may have an earlier sending of an `input` that came with no date. One that the log lists for
+    /// another copy has never been held against a gap.
+    pub(super) fn may_have_had_key(&self, input: &Logged) -> bool {
+        (input.key_since).is_some_and(|it| self.log.is_within_watermark(it))
+    }
+
     /// Refuses a `change` to `field` whose key can have been sent from `since` on, if a row may have it. A lost log
     /// is known to have had it from run `lost` on. While the log knows of a loss, it acknowledges nothing that its
     /// recovery may have to drop.

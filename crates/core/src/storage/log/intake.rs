@@ -45,7 +45,7 @@ impl Keeper {
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
             State::Held | State::Counted { .. } => Ok(Ack::new(self.receipt(known, receipt), true)),
             // Its sender may be dating it by that sending, which need not have been the first.
-            State::Dropped { .. } if known.key_since.is_some() && input.key.is_some() => {
+            State::Dropped { .. } if self.may_have_had_key(known) && input.key.is_some() => {
                 Err(Refusal::Unsettled)
             }
             State::Dropped { is_void, .. } if is_void || follows_loss => return None,
