@@ -86,7 +86,7 @@ The new seeds run from 7,000,000. We had planned 20,000, and had time for these.
 - **Seed 7002653** is the search's fault. It wiped every holder of a run that had been saved and not yet told, which the promises do not allow for. A backup told of that run later. The search now reads the marks, and keeps a holder of any run that a quorum has marked.
 - **Seed 7003097** (`--epochs --own-entries`), and one more of its 500, left a delivery's fate `unknown`. The first one's rover had lost its store six times. [The first is mended](bugs/a-true-date-passed-for-a-wrong-clock-s.md).
 
-A later sweep played 20,000 seeds from 8,000,000, a quarter each with and without `--cells` and `--epochs --own-entries`, on a699d530. No run was undone, and no recovery waited. One failed: in 8001042, with no fence, the fate of an input from an earlier epoch ended `unknown`. That has not been traced.
+A later sweep played 20,000 seeds from 8,000,000, a quarter each with and without `--cells` and `--epochs --own-entries`, on a699d530. No run was undone, and no recovery waited. One failed: in 8001042, with no fence, the fate of an input from an earlier epoch ended `unknown`. It passes since [the mends of that kind](bugs/a-true-date-passed-for-a-wrong-clock-s.md).
 
 The judge of progress now excuses one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. Release 0.15.0 owed that run, so this is a known issue: `known_issue_a_fence_that_has_lost_every_store_…`.
 

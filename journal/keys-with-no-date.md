@@ -73,4 +73,4 @@ Each of these is the pair of histories above, so each needs the keys to leave th
 
 ## Tests
 
-`crates/search/tests/ledger/undated.rs`, and in the station's `fates.rs`, `a_list_that_has_outlived_the_log_…`, `a_rover_that_knows_of_a_loss_…` and those on notes. The fault test sends every key with no date, and loses the list with half of its logs.
+`crates/search/tests/ledger/undated.rs`, and in the station's `fates.rs`, `a_list_that_has_outlived_the_log_…`, `a_rover_that_knows_of_a_loss_…` and those on notes. The fault test sends every key with no date, and loses the list with half of its logs. It never loses the trace. With the trace put back too, the fault is the last row above, which its judge rightly fails.
