@@ -14,7 +14,7 @@
 | Step back whenever a write has lasted a whole run | On the virtual clock a busy machine would then change the taps |
 | Name a change that has not been checked | The core would have to parse announcements, and the firmware has no room |
 
-**Left.** While the first announcement waits for the disk's thread, no other is taken. If a rival then displaces it, that root still steps back.
+**Left.** While the first announcement waits for the disk's thread, no other is taken. If a rival then displaces it, that root still steps back. `known-issues/hung-card-at-the-root-foretells-a-second-change` shows that, and its control is the case that is mended.
 
 **Cost.** A relay checks each signature twice.
 

@@ -463,5 +463,7 @@ fn each_rule_of_commands_is_needed() {
 #[test]
 #[ignore = "deep"]
 fn deep_changes_in_a_row_over_four_runs() {
-    assert_eq!(Story::new(4, None, false).search(), Ok(()));
+    for replaces in [false, true] {
+        assert_eq!(Story::new(4, None, replaces).search(), Ok(()));
+    }
 }
