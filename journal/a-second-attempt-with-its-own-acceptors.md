@@ -34,6 +34,8 @@ The summons decides only *when* a station binds itself, and any moment would be 
 
 Rovers' rows now outlive the list under which they were sent. They always could reach a rover's own list and be reported on by another. Their marks, which say who holds the root's announcement, are dropped if the new root has another.
 
+A rover may thus hear one list's report while its row is in another's proposal, and then does not record that it may have endorsed the run. That record only keeps a station out of earlier runs after a wrong clock, and no fate rests on it. An earlier run would need a voter of the proposal's quorum, which keeps its own record. This is an argument, and no test plays it. A voter that hears only another list's report drops its record too, as it did before.
+
 Whether there is a summons, and who is the new root, follow from the watch and from who had the last run's text. No rover bears on either, and the twins' tests play both.
 
 ## Each step
@@ -80,15 +82,22 @@ The deadline is later by what the retries have grown. A run has about 25 more bl
 
 ## Lasting floods
 
-Floods of 2 km that stood from before the run were played in 246 runs, and lost none in which a quorum was still joined. The test of such floods had counted the rovers beyond a true break as a cost, which no design can avoid. It now leaves out the floods that part the fence, plays twice as many others, and passes. We did not play that form on the old design.
+Floods of 2 km that stood from before the run were played in 246 runs, and lost none in which a quorum was still joined. The test of such floods had failed because nearly all of its floods part the fence, and it counted the rovers beyond them as a cost. It now demands every rover of a side that has a quorum, and plays two narrower floods too. We did not play that form on the old design, so this work may not be what closed it.
 
 ## What stands between it and no lost run
 
 On 20 new grounds (`--seed 120000 --fleets 20 --runs 12`), before the fourth rule above, central floods counted 98.6% and lost 3 runs of 240.
 
-- **Two were true breaks.** The flood and the 5% left no link across the middle, so neither half had a quorum. That is the floor, about 1 central flood in 200, and only more guards would lower it.
+- **Two were true breaks.** The flood and the 5% left no link across the middle, so neither half had a quorum. That is the floor, and only more guards would lower it. By the geometry of 32 grounds it is 1.7% of central floods. Six other grounds had 6 such breaks in 144 runs, and counted 94.7%.
 - **One was not.** The retry's proposer died, among the 5%, just as it was to launch. A long retry now launches before its locks too, as the first attempt does, for 34 ms more.
 - A flood as the voters enter left out one side in one run, which counted 79%. Its lead stood behind the other shore. It is not traced further.
 - A flood during the roll call or the raises shuts the cells on its shores, which costs that run 4 to 7%.
 - A run that follows an abort can have a root that had the reason and lacks the snapshot. No relay may ask for a retry on its snapshot's account, so the snapshot then takes the rows' time.
 - A fleet whose period has no room for a retry still loses runs to floods in mid-run.
+
+## A run that is not explained
+
+A day of 800 rovers on real processes had one run of 46 that counted 295 of 758, left out evenly along the fence but for the root's own kilometre. It had only the usual 5% of faults, the root among them, and it was the first after a change was given.
+
+The simulator shows that pattern when a snapshot takes the rows' time in the quick gather, as after an abort. So we guess at an acceptor that passed for having the last run's proposal and did not. We found no way for that to happen by reading.
+Cutting the root's power at seven moments on real processes counted all 800 each time, and 192 simulated runs with crashes and pauses counted every rover that they owed.

@@ -5,6 +5,7 @@ use std::f64::consts::PI;
 
 use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, StationId, quorum_of};
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
+use quiet_mesh_sim::air::Service;
 use serde_json::json;
 
 use crate::fence::{canyon, counted, decision, fleet, fleet_with_voters, play_until};
@@ -165,30 +166,25 @@ fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without(
     }
 }
 
-/// Whether no chain of links joins the listeners that are left, so that no word can pass.
-fn is_break(scenario: &Scenario, down: &[StationId]) -> bool {
-    let (hearers, mut left) = (
-        scenario.mesh().hearers(),
-        scenario.west_to_east(Role::Relay),
-    );
-    left.retain(|it| !down.contains(it));
-    let is_listener = |id: &StationId| scenario.station(*id).colour.is_some();
-    let mut reached = Vec::from_iter(left.iter().copied().find(is_listener));
-    while let Some(from) = reached.pop() {
-        reached.extend(left.extract_if(.., |it| {
-            *it == from || hearers[usize::from(from)].contains(it)
-        }));
-    }
-    left.iter().any(is_listener)
+/// Who is to blame for the rovers that a flood has cost.
+#[derive(Debug, PartialEq)]
+enum Blame {
+    /// No link passes it, and they are on a side that has no quorum.
+    Break,
+    Protocol,
 }
 
 /// Floods each stretch of `listeners` in turn. Returns, for those that leave most rovers with reservations, the
 /// first listener of each after which one of those rovers was not counted, or not told.
-fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -> Vec<usize> {
+fn floods_that_cost_rovers(
+    scenario: &Scenario,
+    listeners: usize,
+    step: usize,
+) -> Vec<(usize, Blame)> {
     let mut all = scenario.west_to_east(Role::Relay);
     all.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
     let mut tried = 0;
-    let costs_rovers = |&(_, down): &(usize, &[StationId])| {
+    let costs_rovers = |(first, down): (usize, &[StationId])| {
         // A flood that takes the quorum stops every run, so then the vote is with the relays that are left.
         let relays = scenario.ids_of(Role::Relay).len();
         let leaves_quorum = relays - down.len() >= quorum_of(relays);
@@ -204,11 +200,19 @@ fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -
         tried += usize::from(is_quorum);
         let is_counted =
             |&id: &StationId| decision(&sim, id, run).is_some_and(|it| !it.excluded.contains(&id));
-        is_quorum && !admitted.iter().all(is_counted)
+        let (fence, mesh) = (scenario.fence().unwrap(), scenario.mesh());
+        let is_up = |id| !down.contains(&id);
+        let piece = Service::new(&fence, &mesh).best_piece(&admitted, is_up, |_, _| true);
+        let is_break = piece.relays.len() + down.len() < relays;
+        let is_owed = piece.relays.len() >= sim.fleet().quorum();
+        let blame = match is_break && (!is_owed || piece.rovers.iter().all(is_counted)) {
+            true => Blame::Break,
+            false => Blame::Protocol,
+        };
+        (is_quorum && !admitted.iter().all(is_counted)).then_some((first, blame))
     };
     let floods = all.windows(listeners).enumerate().step_by(step);
-    let floods = floods.filter(|it| !is_break(scenario, it.1));
-    let costly = Vec::from_iter(floods.filter(costs_rovers).map(|(first, _)| first));
+    let costly = Vec::from_iter(floods.filter_map(costs_rovers));
     assert!(tried >= 3, "too few floods leave most rovers a cell");
     costly
 }
@@ -218,21 +222,23 @@ fn floods_that_cost_rovers(scenario: &Scenario, listeners: usize, step: usize) -
 fn a_flood_on_a_short_fence_costs_no_rover_that_has_entered() {
     for (length_m, listeners) in [(2_200.0, 8), (3_000.0, 9), (4_000.0, 11)] {
         let costly = floods_that_cost_rovers(&canyon(30, length_m, 1), listeners, 1);
-        assert_eq!(costly, [0; 0], "{length_m} m");
+        assert_eq!(costly, [], "{length_m} m");
     }
 }
 
 /// The waves cannot take so long a proposal past so wide a gap, so these rows must come in by a detour.
 #[test]
 fn rows_come_in_from_both_ends_of_a_detour() {
-    assert_eq!(
-        floods_that_cost_rovers(&canyon(300, 4_000.0, 1), 14, 2),
-        [0; 0]
-    );
+    assert_eq!(floods_that_cost_rovers(&canyon(300, 4_000.0, 1), 14, 2), []);
 }
 
 #[test]
-fn a_flood_of_two_kilometres_costs_no_rover_that_has_entered() {
-    let costly = floods_that_cost_rovers(&canyon(300, 8_000.0, 1), 17, 2);
-    assert!(costly.is_empty(), "the flood has cost rovers: {costly:?}");
+fn a_flood_of_two_kilometres_costs_only_the_rovers_that_it_cuts_off() {
+    let scenario = canyon(300, 8_000.0, 1);
+    // Nearly all of the widest part the fence.
+    for listeners in [13, 15, 17] {
+        let costly = floods_that_cost_rovers(&scenario, listeners, 4);
+        let is_break = |it: &(usize, Blame)| it.1 == Blame::Break;
+        assert!(costly.iter().all(is_break), "{listeners}: {costly:?}");
+    }
 }
