@@ -951,23 +951,36 @@ impl Table {
         decision.unwrap()
     }
 
-    /// The decisions of earlier runs that the next proposal brings to any rover that is up.
+    /// The decisions of earlier runs that the next proposal brings to each rover, whatever snapshot that holds.
     fn brought(&mut self, is_up: impl Fn(StationId) -> bool) -> Vec<(Run, Decision)> {
+        self.brought_to_each(is_up).swap_remove(0)
+    }
+
+    /// Those that it brings to any rover that is up.
+    fn brought_to_some(&mut self, is_up: impl Fn(StationId) -> bool) -> Vec<(Run, Decision)> {
+        let mut brought = BTreeMap::new();
+        for (run, it) in self.brought_to_each(is_up).concat() {
+            assert_eq!(brought.entry(run).or_insert(it.clone()), &it);
+        }
+        brought.into_iter().collect()
+    }
+
+    /// Those for a rover with no snapshot, and then for each snapshot that a rover which is up holds.
+    fn brought_to_each(&mut self, is_up: impl Fn(StationId) -> bool) -> Vec<Vec<(Run, Decision)>> {
         let bytes = self.draft(&is_up).0;
         let proposal = self.row_cipher.open_proposal(&bytes).unwrap();
         let up = (0..).zip(&self.rovers).filter(|it| is_up(it.0));
-        let mut held = Vec::from_iter(up.map(|it| it.1.0.as_deref()));
+        let mut held = Vec::from_iter(up.map(|it| it.1.0.as_deref()).chain([None]));
         held.sort_by_key(|it| it.map(Snapshot::run));
         held.dedup_by_key(|it| it.map(Snapshot::run));
-        let (left, mut brought) = (proposal.settle(&self.fleet).0, BTreeMap::new());
-        for held in held {
+        let bare = proposal.settlement(&self.fleet, None);
+        let brought = |held| {
             let settlement = proposal.settlement(&self.fleet, held);
-            assert_eq!(settlement.snapshot.states, left.states);
-            for (page, it) in settlement.earlier {
-                assert_eq!(brought.entry(page.run).or_insert(it.clone()), &it);
-            }
-        }
-        brought.into_iter().collect()
+            assert_eq!(settlement.snapshot.states, bare.snapshot.states);
+            assert!((bare.earlier.iter()).all(|it| settlement.earlier.contains(it)));
+            Vec::from_iter((settlement.earlier.into_iter()).map(|(page, it)| (page.run, it)))
+        };
+        held.into_iter().map(brought).collect()
     }
 }
 
@@ -1043,7 +1056,7 @@ fn another_large_shift_gets_the_result_that_the_first_has_missed() {
             if is_new_season {
                 table.change(vec![Role::Rover; 800], names, true);
             }
-            let brought = table.brought(|id| id >= first);
+            let brought = table.brought_to_some(|id| id >= first);
             assert_eq!(brought, [(3, decision)], "{names:?} after {first}");
             let excluded = table.try_play(|id| id >= first).0.excluded;
             assert_eq!(excluded, Vec::from_iter(0..first), "{names:?}");
@@ -1058,7 +1071,12 @@ fn a_rover_whose_snapshot_lacks_a_row_of_that_shift_tells_no_result() {
     let old = table.rovers[400].clone();
     table.play(|id| id == 799);
     table.play_unread(|id| id < 400);
-    let is_told = |table: &mut Table| table.brought(|id| id >= 400).iter().any(|it| it.0 == 2);
+    let is_told = |table: &mut Table| {
+        table
+            .brought_to_some(|id| id >= 400)
+            .iter()
+            .any(|it| it.0 == 2)
+    };
     assert!(is_told(table));
     table.rovers[799] = old;
     assert!(!is_told(table));
