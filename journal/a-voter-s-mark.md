@@ -88,7 +88,7 @@ The new seeds run from 7,000,000. We had planned 20,000, and had time for these.
 
 A later sweep played 20,000 seeds from 8,000,000, a quarter each with and without `--cells` and `--epochs --own-entries`, on a699d530. No run was undone, and no recovery waited. One failed: in 8001042, with no fence, the fate of an input from an earlier epoch ended `unknown`. It passes since [the mends of that kind](bugs/a-true-date-passed-for-a-wrong-clock-s.md).
 
-The judge of progress now excuses one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. Release 0.15.0 owed that run, so this is a known issue: `known_issue_a_fence_that_has_lost_every_store_…`.
+For a time the judge of progress excused one run: that in which a fence fetches a rover's snapshot, after it has lost every store and missed a run. [That run now commits](bugs/an-older-snapshot-took-the-cell.md), and is owed again.
 
 The model in `crates/search/tests/voting` now calls the core's `Mark`, and puts back any earlier save. Each of these gives an undone run there: a relay taken for a witness because all are present, the rovers taken for the whole roster, a vote before its mark, a mark without ancestors, and a voter that counts with none.
 A mark before its proposal gives a stall, and so does a rule with no second clause.

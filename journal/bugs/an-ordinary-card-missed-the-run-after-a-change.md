@@ -17,4 +17,6 @@
 
 **Cost.** The deadline is a quarter of a save later, 250 ms, with no air. Where a run would then take over half its period nothing is put off, and the rover makes two saves. On a slow card the old keys stay on the disk until the deadline.
 
+**Left.** If the rover loses power in that run, commands on its stopped folder read it in the old epoch. `bind` and the reading of its log pass after a new season. After a change that adds a field, `dropped --other` should refuse that log until the station has started once. We have not played that.
+
 **Test.** `a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts_in_that_epoch` counts the syncs, and then kills the rover.

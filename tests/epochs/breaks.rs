@@ -78,6 +78,11 @@ fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts
     let syncs = std::fs::read_to_string(fleet.dir().join("syncs")).unwrap();
     assert_eq!(syncs.matches("sync(").count(), 2, "{syncs}");
 
+    // Only the store names the new epoch.
+    let folder = quiet_mesh_station::Folder::new(fleet.dir().join("fleet/station-7"));
+    quiet_mesh_station::StoppedLog::open(&folder, &Default::default()).unwrap();
+    fleet.run("bind fleet/station-7 --moved");
+
     fleet.start_station(7);
     assert_eq!(fleet.status(7)["epoch"], 1);
     fleet.play(run..=run + 1);

@@ -159,7 +159,7 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
 fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Run) -> bool {
     let own = &facts.stations[&station];
     let old_season = facts.season_start(run).checked_sub(1);
-    let old_season = old_season.filter(|&it| has_input_of_either_season(facts, station, it));
+    let old_season = old_season.filter(|&it| has_input_of_either_season(facts, station, it, run));
     let old_season = old_season.map(|it| it as i64);
     let restart = own.new_disks.range(..=run as i64).next_back().copied();
     let Some(restart) = restart.max(old_season) else {
@@ -172,11 +172,15 @@ fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Ru
 
 /// Whether a rover comes out of the season that ends with run `last` with an input that it has not seen counted, and
 /// of which only a commit can tell whether it goes on. It has then missed the commit of a run that may have counted
-/// the input, or the input is a correction that follows an addition which it took out of touch.
-fn has_input_of_either_season(facts: &Facts, station: StationId, last: Run) -> bool {
+/// the input, or the input is a correction that follows an addition which it took out of touch. Only what it has
+/// taken in time for `run` counts.
+fn has_input_of_either_season(facts: &Facts, station: StationId, last: Run, run: Run) -> bool {
     let own = &facts.stations[&station];
     let counting = || (facts.decisions.range(..=last)).filter(|it| it.1.counts(station));
     let seen_counted = counting().map(|it| *it.0).rfind(|&it| own.committed(it));
+    if seen_counted == Some(last) {
+        return false;
+    }
     let committed = (0..=last).rfind(|&it| own.committed(it));
     let counted = (counting().map(|it| *it.0).next_back()).max(facts.last_untold(station, last));
     // One with no answer may have landed at any time since.
@@ -188,7 +192,7 @@ fn has_input_of_either_season(facts: &Facts, station: StationId, last: Run) -> b
     let inputs = (facts.inputs.iter()).filter(|it| it.station == station);
     let mut pending = (inputs.filter(|it| it.change.amount().is_some()))
         .filter_map(|it| Some((it.change, runs(it)?)))
-        .filter(|(_, (_, latest))| Some(*latest) > seen_counted);
+        .filter(|(_, (earliest, latest))| *earliest <= run && Some(*latest) > seen_counted);
     let has_missed_count = |earliest| counted > committed && Some(earliest) <= counted;
     let mut has_late_addition = false;
     pending.any(|(change, (earliest, latest))| {

@@ -72,6 +72,16 @@ fn a_new_season_has_only_the_inputs_that_no_run_had_counted() {
 }
 
 #[test]
+fn later_inputs_excuse_no_rover_from_a_season_s_first_run() {
+    for left_out_before in [&[][..], &[1]] {
+        let story = play(Story::new(), &ALL, left_out_before, [0, 0]);
+        let story = play(epoch(story, &ALL, 1), &ALL, &[1], [0, 0]).add(1, 5);
+        let story = story.take(1, "tally", OfferedChange::Subtract(2));
+        assert!(story.report().progress.short_runs.contains(&1));
+    }
+}
+
+#[test]
 fn a_new_season_elects_afresh_though_its_first_run_aborts() {
     for aborted in 0..2 {
         let elects = |coordinator| {
