@@ -22,6 +22,6 @@ These are the worst runs, as shares of the owed:
 
 **One run on ground 21 counted 295 of 758 rovers**, and called 95 live relays down. It came just after `fleet season`, which misled us. Its faults and those of the run before repeat it with no change given. With [the mend for two lists of acceptors](bugs/a-second-list-jammed-the-quorum.md) and a few other commits, the same faults leave nobody out. We did not trace it further.
 
-A season's first run left out 21 and 25 rovers on a fourth ground, before [its mend](bugs/a-season-s-first-run-left-rovers-out.md). On grounds 12 and 21 it left out 7 at most.
+A season's first run left out 21 and 25 rovers on a fourth ground, before [its mend](bugs/a-season-s-first-run-left-rovers-out.md). On these three it left out 9 at most.
 
 **Left.** Where a break cuts base camp off from the quorum, it hears only 95 to 98% of the rovers on its own side. We did not trace that.
