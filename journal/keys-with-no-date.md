@@ -52,6 +52,8 @@ The list is no third copy of the log. It has 16 bytes a key and is never synced,
 
 We first held only keys with no date against the list. An independent test then had a client vouch for a key that another had sent after its last visit, and it counted twice. The list now dates any sending that has no receipt of its own. The same test found two more faults. One checksum covered the whole list, so a power cut discarded it, and the log went on trusting the next, which lacked an earlier log's keys. Each key now has its own, and the log notes how long a list it relies on. And a correction that the list showed to be unsent got a later date, and so took from a later season. Only additions get one now.
 
+A second test found four more. A trace named no rover, so a spare trusted another's, and a lost correction that came again with no date passed for one of today. The trace now names its fleet and id, and the list dates the correction. Two are [known issues](../known-issues/README.md): a list that the log completes lacks its refusals, and a tally from a row of 0.15.0 is written on as one of totals alone.
+
 A client's notes now also copy the checksums of the station's keys, once in each run in which they are used. So notes that were begun again, or put back, know which keys they lack. A sender by MQTT cannot list keys. Its notes vouch for nothing for a day, if they began after the gateway's first request.
 
 ## What it costs

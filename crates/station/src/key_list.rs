@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use quiet_mesh_core::layout::{ListedKey, Trace};
-use quiet_mesh_core::{KEYS_KEPT, Node, Prepared, Record, Store, StoreError};
+use quiet_mesh_core::{KEYS_KEPT, Node, Prepared, Record, StationId, Store, StoreError};
 use quiet_mesh_private::open_private;
 
 use crate::Folder;
@@ -25,6 +25,8 @@ const MOST_KEYS: u64 = 4 * KEYS_KEPT;
 pub(crate) struct KeyList {
     trace_path: PathBuf,
     list_path: PathBuf,
+    /// The fleet and the id that both files are of.
+    owner: (String, StationId),
     /// How many sound keys the file begins with.
     len: u64,
     /// Keys of the log that it has yet to get.
@@ -33,20 +35,32 @@ pub(crate) struct KeyList {
 
 impl KeyList {
     /// Gives the `node`, which has just started from `store`, what the files say.
-    pub fn open(folder: &Folder, node: &mut Node, store: &dyn Store) -> Result<Self, StoreError> {
+    pub fn open(
+        folder: &Folder,
+        owner: (String, StationId),
+        node: &mut Node,
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
         let [trace_path, list_path] = folder.traces();
         let saved = fs::read(&trace_path).ok();
-        let saved = saved.and_then(|it| Record::Log.decode::<(Trace, u64)>(&it).ok());
-        let (trace, traced_len) = saved.unzip();
+        let saved = saved.and_then(|it| {
+            Record::Log
+                .decode::<((Trace, u64), (String, StationId))>(&it)
+                .ok()
+        });
+        // An operator may have copied them from another rover.
+        let is_foreign = saved.as_ref().is_some_and(|it| it.1 != owner);
+        let (trace, traced_len) = saved.filter(|_| !is_foreign).map(|it| it.0).unzip();
         let bytes = fs::read(&list_path).unwrap_or_default();
         let mut keys = Vec::from_iter(bytes.as_chunks().0.iter().map_while(decode));
-        if keys.len() as u64 > MOST_KEYS {
+        if is_foreign || keys.len() as u64 > MOST_KEYS {
             keys.clear();
         }
         let len = keys.len() as u64;
         let is_whole = traced_len.is_some_and(|it| it <= len);
         Ok(KeyList {
             waiting: node.recall_trace(trace, (keys, is_whole), store)?,
+            owner,
             len,
             trace_path,
             list_path,
@@ -71,7 +85,10 @@ impl KeyList {
             file.write_all_at(&bytes, start)?;
             self.len += std::mem::take(&mut self.waiting).len() as u64;
         }
-        overwrite(&self.trace_path, &Record::Log.encode(&(trace, self.len)))
+        overwrite(
+            &self.trace_path,
+            &Record::Log.encode(&((trace, self.len), &self.owner)),
+        )
     }
 }
 

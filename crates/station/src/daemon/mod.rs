@@ -142,7 +142,8 @@ impl Daemon {
         mark.begin(&identity, boot, &store, home);
         node.recall_mark(mark.latest().map(|it| Record::Mark.encode(&it)).as_deref());
         node.move_into(home);
-        let key_list = KeyList::open(folder, &mut node, &store);
+        let owner = (identity.fleet_id().to_owned(), identity.id());
+        let key_list = KeyList::open(folder, owner, &mut node, &store);
         let key_list = key_list.map_err(|error| folder.unusable_store(error))?;
         if identity.card.roster.has_replaced(identity.id(), 0) {
             node.follow_other_hardware();

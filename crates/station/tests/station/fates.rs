@@ -649,6 +649,46 @@ fn the_list_gives_no_correction_a_later_date() {
     assert_eq!(problem(site.client(0).submit(&resent)), "unsettled");
 }
 
+/// Starts station 0 with no log, once `change` has had its turn at the folders.
+fn restart_with_no_log(site: &mut Site, change: impl FnOnce(&Site)) {
+    site.stop(0);
+    fs::remove_file(log_of(site)).unwrap();
+    fs::remove_file(site.folder(0).store()).unwrap();
+    change(site);
+    site.start_stations([0]);
+}
+
+#[test]
+fn another_rover_s_list_counts_for_nothing() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 100, "k");
+    site.add(1, 7, "another");
+    site.play_through(1);
+    site.report(1, 1);
+    restart_with_no_log(&mut site, |site| {
+        for file in ["identity/key-list", "identity/log-trace"] {
+            fs::copy(site.file(1, file), site.file(0, file)).unwrap();
+        }
+    });
+    site.play_through(3);
+    assert_eq!(send_bare(&site, 100, "k"), Err("undated".into()));
+}
+
+#[test]
+fn a_lost_correction_with_no_date_takes_nothing_from_the_next_season() {
+    let mut site = Site::start(&rovers(4));
+    let correct = |site: &Site| site.client(0).submit(&Submission::subtract(30).key("fix"));
+    site.add(0, 100, "sample");
+    site.play_through(1);
+    site.report(0, 1);
+    correct(&site).unwrap();
+    restart_with_no_log(&mut site, |_| {});
+    crate::epochs::announce_season(&site, rovers(4), 5);
+    site.play_through(7);
+    site.add(0, 50, "of the next season");
+    assert_eq!(problem(correct(&site)), "superseded");
+}
+
 #[test]
 fn a_refused_correction_is_not_taken_after_a_lost_log() {
     let mut site = Site::start(&rovers(4));

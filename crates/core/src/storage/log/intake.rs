@@ -212,6 +212,11 @@ impl Keeper {
             false => input.key_since(now),
         };
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
+        // A correction is as old as the list says, if its own date is later.
+        let is_correction = matches!(change, Change::Subtract(_));
+        let listed_run =
+            lost.filter(|&it| is_correction && input.dated(run).is_none_or(|own| own > it));
+        let given = given.chain(listed_run.map(|run| Given { run, number: None }));
         let given = given.min_by_key(|it| it.run);
         let repeated = dropped.filter(|it| !it.is_void() && input.replaces.is_none());
         let sinces = input
