@@ -317,14 +317,19 @@ fn a_long_turnaround_costs_no_members_though_rows_fill_many_frames_and_some_are_
     for turnaround in [30, 64] {
         scenario.class.radio.turnaround_slots = turnaround;
         scenario.fit_fence().unwrap();
-        let failing = failures(&scenario, 1, turnaround);
-        let served = served(&scenario, &Vec::from_iter(failing.iter().map(|it| it.0)));
-        let members = members(&scenario, &failing);
-        let left_out = Vec::from_iter(served.iter().filter(|it| !members.contains(it)));
-        assert!(
-            served.len() > 360 && left_out.is_empty(),
-            "{turnaround}: {left_out:?}"
-        );
+        // Two neighbours that are both down leave over 1% with no cell, so the share is that of several runs.
+        let share = |seed| {
+            let failing = failures(&scenario, 1, seed);
+            let down = Vec::from_iter(failing.iter().map(|it| it.0));
+            let members = members(&scenario, &failing);
+            let mut left_out = served(&scenario, &down);
+            left_out.retain(|it| !members.contains(it));
+            assert_eq!(left_out, [0; 0], "{turnaround}, {seed}");
+            let is_up = |id: &&StationId| !down.contains(id);
+            members.len() as f64 / scenario.rovers().iter().filter(is_up).count() as f64
+        };
+        let share = (turnaround..turnaround + 3).map(share).sum::<f64>() / 3.0;
+        assert!(share >= 0.99, "{turnaround}: {share}");
     }
 }
 
