@@ -56,10 +56,12 @@ A second reader, a model which wrote none of them, read the changes from 02d0a3a
 |---|---|---|
 | The promise of progress, and the model of commands | A quorum may stall if it needs a relay whose theft has been named. [A deferred theft went on counting the thief](how-long-a-change-may-be-deferred.md) | Still weaker. The model checks a replacement with no such excuse, over four runs too |
 | The fault test's lost disks | They keep `identity/log-trace`, so each loss is noticed at the start. With the trace put back too, [a known issue](keys-with-no-date.md#what-stays) fails the judge | Still weaker: no random fault on real processes plays an image of a whole disk |
-| `a_long_turnaround_costs_no_members_…` | It asked for 99% of the rovers that are up, and then only for those with a cell, since the new fence missed that share | Still weaker. Every rover with a cell must count, but only about 95% need have one |
+| `a_long_turnaround_costs_no_members_…` | It asked for 99% of the rovers that are up, and then only for those with a cell, since the new fence missed that share | Mended, and the reader accepted it. Every rover with a cell must count, and so must 99% of those that are up, over three runs where it was one |
 | The judge of progress in a new season | It excused a rover for inputs that it took later, even one that had committed the old season's last run as a member | Mended, with a test |
 | The floods of `gaps.rs` | Three tests skipped every flood that parts the fence, and two of them had passed without that | Mended. Two skip none, and the third owes each rover of a side that has a quorum |
 | Results that no rover had read | Two tests passed if any one rover could tell the result, where each had to | Mended |
 | The leak of a root whose card hangs | Its case was deleted for a test whose card is erased, and the leak that is left had no test | Mended: a case holds the syncs, and its control is the fixed leak |
 
 The limits for 800 rovers only follow recorded costs: 0.98 s of air for 0.97 ([the beacon](a-beacon-that-is-passed-on.md#cost-and-what-is-left)), and with [retries](a-second-attempt-with-its-own-acceptors.md) 2.2, 45 and 180 s for 1.4, 30 and 112, and a deadline of 5.0 s for 4.7. The rest are stricter or as strict, among them the test of memory that begins 300 runs later, the twins' six more runs, the audit's 24 pairs for 12, and `search --disks`, which keeps a holder of each run that a quorum has marked.
+
+No second reader has seen the changes after that. The test of a relay that misses the roll call now plays it twice: one that stays asleep must be named as down, and one that wakes and enters must not, as [its entry is proof](bugs/lost-rows-named-live-relays.md). The set-ups or edits of five planted bugs, which the new order of phases had left uncaught, were adapted to it.

@@ -178,21 +178,24 @@ fn a_relay_that_has_not_saved_the_proposal_casts_no_vote() {
 }
 
 #[test]
-fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
-    let (setup, mut sim) = (setup(), Sim::new(&setup()));
-    let sleeper = setup.fleet.class().stations as StationId - 1;
-    sim.pause(sleeper);
-    let before = blocks(&setup).take_while(|it| it.kind != PhaseKind::Verdicts);
-    before.for_each(|_| sim.step(&mut ()));
-    sim.resume(sleeper);
-    sim.play_run(&mut ());
-    let decision = sim.outcome(0, 0).unwrap().unwrap().decision.unwrap();
-    let down = &decision.result["relays_down"];
-    assert_eq!(
-        down.to_string(),
-        format!("[{sleeper}]"),
-        "guard: the wrong relays are down"
-    );
+fn a_relay_that_misses_the_roll_call_is_down_until_it_enters_and_blames_no_other() {
+    for wakes in [false, true] {
+        let (setup, mut sim) = (setup(), Sim::new(&setup()));
+        let sleeper = setup.fleet.class().stations as StationId - 1;
+        sim.pause(sleeper);
+        let before = blocks(&setup).take_while(|it| it.kind != PhaseKind::Verdicts);
+        before.for_each(|_| sim.step(&mut ()));
+        if wakes {
+            sim.resume(sleeper);
+        }
+        sim.play_run(&mut ());
+        let decision = sim.outcome(0, 0).unwrap().unwrap().decision.unwrap();
+        assert_eq!(
+            decision.result["relays_down"].to_string(),
+            format!("{:?}", Vec::from_iter((!wakes).then_some(sleeper))),
+            "guard: the wrong relays are down"
+        );
+    }
 }
 
 /// Each copy hears the other admitted and is never heard itself, so it contends all it may.

@@ -505,5 +505,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "f5e58ce714eb164c");
+    assert_eq!(&frames.finalize().to_hex()[..16], "a1d6cdfe64510a64");
 }
