@@ -37,13 +37,24 @@ a commit in this repository.
 | [A voter's mark](a-voter-s-mark.md) | A voter syncs a record of its last vote, and one rule says when it counts | Stands |
 | [What names a machine](what-names-a-machine.md) | The best serial decides, and a voter with none is refused at its first start | Stands |
 | [Totals beside additions](totals-beside-additions.md) | A total names the revision of the tally that it allows for | Stands |
-| [A key with no date](keys-with-no-date.md) | For a day after a lost log, the station refuses a key that it may have forgotten | Stands |
+| [A key with no date](keys-with-no-date.md) | A list of keys outlives the log. With no list, the station refuses for a day a key that it may have forgotten | Stands |
 | [Fates that stay unknown](fates-that-stay-unknown.md) | What was tried for each, and why it was left | Record |
 | [A row with a wider salt and a check](a-row-with-a-wider-salt-and-a-check.md) | 31 bits of salt and 16 of check, and the air that they take | Stands |
 | [A theft is a standing goal](a-theft-is-a-standing-goal.md) | It is listed first and carried by every change, and commands decide only on a settled fleet | Stands |
 | [Keys that rivals cannot share](keys-that-rivals-cannot-share.md) | Salts keep a void folder from opening later announcements | Stands |
 | [Counting rests](counting-rests.md) | The operator signs bounds on a change of pace, and a witness narrows them | Stands |
 | [Which records a broker has had](which-records-a-broker-has-had.md) | How gateways publish every record, and when one comes twice | Stands |
+| [How long a change may be deferred](how-long-a-change-may-be-deferred.md) | A theft never, a season or a period until its last run, and any other for good | Stands |
+| [A beacon that is passed on](a-beacon-that-is-passed-on.md) | Relays that missed a change repeat the new beacon, and so take part in its run | Stands |
+| [Where the air goes](where-the-air-goes.md) | Each phase's air and floor, before and after the work on speed, and the shares on new grounds | Record |
+| [A second attempt with its own acceptors](a-second-attempt-with-its-own-acceptors.md) | Voters enter late, and the retry names acceptors anew, so no one place can lose a run | Stands |
+| [Exchanging the reports](exchanging-the-reports.md) | The window crosses the fence once, with no proposer | Stands |
+| [Carrying many rows](carrying-many-rows.md) | Waves that go through the centre, and what stands between 10,000 rovers and their floor | Stands |
+| [The contests at their floor](the-contests-at-their-floor.md) | Rovers with more cells give way, the window polls, and the shorter contests that lost | Stands |
+| [A state from two cells](a-state-from-two-cells.md) | No one cell needs time for an algorithm's whole state | Stands |
+| [The ends of a fence, and its last relays](the-ends-of-a-fence-and-its-last-relays.md) | A listener at each dead end, the best of four searches, and the pruning that lost | Stands |
+| [Costs that grew with what was held](costs-that-grew-with-what-was-held.md) | The outbox saves its changes, and the gateway reads only what is new | Stands |
+| [The limit at full size](the-limit-at-full-size.md) | What gives first at 20,000 stations, with reports, and on the real clock | Record |
 | [Tests that changed in 0.16.0](tests-that-changed-in-0.16.0.md) | A second reader's verdict on each, and what is still weaker | Record |
 | [The independent tests of 0.16.0](leads-of-the-tests-of-0.16.0.md) | What held, and the leads that have no case yet | Record |
 | [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |
@@ -369,6 +380,37 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A backup at base camp silenced a rover's API](bugs/a-backup-silenced-a-rover-s-api.md)
+- [A benchmark read an old gateway's address](bugs/a-benchmark-read-an-old-address.md)
+- [A cover was rounded up onto its listener](bugs/a-cover-rounded-up-onto-its-listener.md)
+- [A damaged announcement held up a theft](bugs/a-damaged-announcement-held-up-a-theft.md)
+- [A deferred theft left the thief in](bugs/a-deferred-theft-left-the-thief-in.md)
+- [A fence that went by hand stopped the fleet](bugs/a-fence-that-went-by-hand-stopped-the-fleet.md)
+- [A flood cost base camp its reports](bugs/a-flood-cost-base-camp-its-reports.md)
+- [A hung card foretold a theft](bugs/a-hung-card-foretold-a-theft.md)
+- [A large shift erased an unread result](bugs/a-large-shift-erased-an-unread-result.md)
+- [A late total undid a correction, where rows have no makeup](bugs/a-late-total-undid-a-correction-on-short-rows.md)
+- [After a lost log, a new key was dropped or refused](bugs/a-new-key-was-acknowledged-and-dropped.md)
+- [A paused gateway went by an answer from before its pause](bugs/a-paused-gateway-went-by-an-old-answer.md)
+- [A paused relay passed for one that had the snapshot](bugs/a-paused-relay-passed-for-a-senior.md)
+- [A rover slept through the end of a rest](bugs/a-rover-slept-through-the-end-of-a-rest.md)
+- [A row opened with its check cut off](bugs/a-row-opened-with-its-check-cut-off.md)
+- [A season's first run left rovers out](bugs/a-season-s-first-run-left-rovers-out.md)
+- [A second list of acceptors jammed the quorum's](bugs/a-second-list-jammed-the-quorum.md)
+- [A correction that had waited under 5 s took a later date](bugs/a-short-wait-took-a-later-date.md)
+- [A true date passed for a wrong clock's](bugs/a-true-date-passed-for-a-wrong-clock-s.md)
+- [An added rover missed its first run](bugs/an-added-rover-missed-its-first-run.md)
+- [An older snapshot took the cell](bugs/an-older-snapshot-took-the-cell.md)
+- [An ordinary card missed the run after a change](bugs/an-ordinary-card-missed-the-run-after-a-change.md)
+- [Lost rows named live relays as down](bugs/lost-rows-named-live-relays.md)
+- [A few hundred waiting MQTT calls never returned](bugs/many-mqtt-calls-never-returned.md)
+- [Notes that were begun again passed for whole](bugs/new-notes-passed-for-whole.md)
+- [One bad byte cost a mark](bugs/one-bad-byte-cost-a-mark.md)
+- [Plays that could not fit were begun](bugs/plays-that-could-not-fit-were-begun.md)
+- [Steps piled up when rovers woke in turn](bugs/steps-piled-up-when-rovers-woke-in-turn.md)
+- [The channel queued a whole block for every listener](bugs/the-channel-queued-a-whole-block-for-every-listener.md)
+- [Three wrong answers to corrections](bugs/three-corrections-went-wrong.md)
+- [Two thefts in one millisecond](bugs/two-thefts-in-one-millisecond.md)
 - [The fault test's record lacked the orders that relays brought](bugs/the-fault-test-s-record-lacked-received-orders.md)
 - [A theft was pinned to hardware that never joined](bugs/a-theft-was-pinned-to-hardware-that-never-joined.md)
 - [A backup could not close a season](bugs/a-backup-could-not-close-a-season.md)
