@@ -101,3 +101,5 @@ A day of 800 rovers on real processes had one run of 46 that counted 295 of 758,
 
 The simulator shows that pattern when a snapshot takes the rows' time in the quick gather, as after an abort. So we guess at an acceptor that passed for having the last run's proposal and did not. We found no way for that to happen by reading.
 Cutting the root's power at seven moments on real processes counted all 800 each time, and 192 simulated runs with crashes and pauses counted every rover that they owed.
+
+That run's faults were later [played again](a-day-on-new-grounds.md). They repeat it on that day's build, and leave nobody out once two lists of acceptors no longer jam each other.
