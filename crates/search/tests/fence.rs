@@ -1,6 +1,6 @@
 //! No run on the fence waits on one station, and none needs what a relay remembers.
 
-use quiet_mesh_core::{Change, PhaseKind, StationId};
+use quiet_mesh_core::{Change, PhaseKind, Run, StationId};
 use quiet_mesh_search::Action::{self, *};
 use quiet_mesh_search::{World, fenced, refit};
 
@@ -62,21 +62,30 @@ fn long_fence() -> World {
     world
 }
 
-fn miss_the_gather(world: &mut World, relays: Vec<StationId>) {
+/// Plays a run in which the `relays` are deaf in each gather and pool, and returns it. They hear the watch and the
+/// summons between those, or they would not be bound to a list and could not draft at all.
+fn miss_the_gather(world: &mut World, relays: &[StationId]) -> Run {
     let timing = world.sim().fleet().timing().clone();
-    let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
-    world.play_to(start_of(PhaseKind::Gather).unwrap());
-    world.act(Deafen(relays));
-    world.play_to(start_of(PhaseKind::Offers).unwrap());
+    let (run, _) = world.sim().next_block();
+    let mut slot = 0;
+    while let Some(block) = timing.block_at(slot) {
+        let is_missed = matches!(block.kind, PhaseKind::Gather | PhaseKind::Pool);
+        world.act(Deafen(if is_missed {
+            relays.to_vec()
+        } else {
+            Vec::new()
+        }));
+        slot = block.first_slot + block.slots;
+        world.play_to(slot);
+    }
+    run
 }
 
 #[test]
 fn an_acceptor_that_has_missed_the_entries_is_not_the_proposer() {
     let mut world = long_fence();
     for relay in world.relays().to_vec() {
-        miss_the_gather(&mut world, vec![relay]);
-        world.heal();
-        let run = world.play_run();
+        let run = miss_the_gather(&mut world, &[relay]);
         let decision = world.sim()[0].decision(run);
         assert_eq!(decision.map(|it| it.excluded), Some(vec![]), "{relay}");
     }
@@ -139,9 +148,7 @@ fn acceptors_that_have_missed_a_run_and_then_the_gather_do_not_undo_that_run() {
     world.act_all(centre.iter().copied().map(Crash));
     world.heal();
     world.act_all((0..ROVERS).map(Crash));
-    miss_the_gather(&mut world, centre);
-    world.act(Deafen(Vec::new()));
-    world.play_run();
+    miss_the_gather(&mut world, &centre);
     world.act(Start(0));
     assert!((0..3).any(|_| !aborting(&mut world).contains(&0)));
     world.assert_sound();
