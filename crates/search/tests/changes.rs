@@ -16,7 +16,8 @@ fn trial(cells: bool) -> Trial {
 
 #[test]
 fn a_fence_keeps_to_one_line_of_epochs_and_meets_again_after_every_storm() {
-    let sweep = Sweep::of::<MemoryStore>(trial(true), 0..24, || ());
+    // Few seeds end with a calm change into a rest. Of these, 28 and 33 show a rest in the wrong runs.
+    let sweep = Sweep::of::<MemoryStore>(trial(true), 0..36, || ());
     assert!(sweep.passed(), "{sweep}");
     for what in [
         "changes that began late",
