@@ -55,6 +55,7 @@ a commit in this repository.
 | [The ends of a fence, and its last relays](the-ends-of-a-fence-and-its-last-relays.md) | A listener at each dead end, the best of four searches, and the pruning that lost | Stands |
 | [Costs that grew with what was held](costs-that-grew-with-what-was-held.md) | The outbox saves its changes, and the gateway reads only what is new | Stands |
 | [The limit at full size](the-limit-at-full-size.md) | What gives first at 20,000 stations, with reports, and on the real clock | Record |
+| [A day on new grounds](a-day-on-new-grounds.md) | The shares of 800 rovers on real processes, through a day of faults and changes | Record |
 | [Tests that changed in 0.16.0](tests-that-changed-in-0.16.0.md) | A second reader's verdict on each, and what is still weaker | Record |
 | [The independent tests of 0.16.0](leads-of-the-tests-of-0.16.0.md) | What held, and the leads that have no case yet | Record |
 | [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |

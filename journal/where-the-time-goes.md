@@ -183,3 +183,44 @@ It read 800, 783 and 785 reports, and `check` passed. There were 993 stations, o
 | `result`, while runs race | 0.26 | 1.11 |
 
 **The window is a third of the time, and 6 of 32 cores work in its gather.** Each of its frames waits for the one before, through one thread of the channel. No phase has a long tail but the holds. [Larger fleets](the-limit-at-full-size.md) are bound by their rovers' computing instead.
+
+## After the second attempt and the exchange
+
+`benches/where --reports 128 --seed 86104` at 9e016f7d, with 996 stations on 32 idle cores: **11.6 s and 98 s of CPU, against a limit of 0.33 s and 10.6 s.** That is 7.8 s to simulate it, 338,655 round trips of 6.2 µs, and 0.6 ms a start. The air includes the retries.
+
+| Phase | Seconds | Half | 90% | Last | Cores: computing, sending, disk, others | Stations: ready, on disk, waiting | The last was | Air, ms | Its floor |
+|---|---|---|---|---|---|---|---|---|---|
+| Laying the fence, provisioning | 0.34 |  |  |  | 0.0, 0.0, 0.0, 1.9 |  |  |  |  |
+| Starting | 1.66 | 1.05 | 1.46 | 1.48 | 7.2, 0.0, 2.3, 0.6 | 13%, 35%, 52% | a new process 100% |  |  |
+| Saves | 0.57 | 0.49 | 0.52 | 0.54 | 2.7, 0.2, 3.8, 0.5 | 8%, 77%, 15% | a rover slow to answer 66%; a relay slow to answer 34% |  |  |
+| Vote, beacon | 0.31 | 0.24 | 0.28 | 0.31 | 2.5, 0.9, 0.0, 1.3 | 1%, 0%, 99% | a relay slow to answer 100% | 77 | 73 |
+| Roll calls, orders | 0.57 | 0.48 | 0.55 | 0.57 | 3.4, 0.7, 0.6, 1.4 | 2%, 8%, 91% | a relay slow to answer 61%; a relay waiting for others 37% | 183 | 33 |
+| Contests, echoes | 0.76 | 0.55 | 0.71 | 0.76 | 5.4, 1.8, 0.0, 2.3 | 6%, 0%, 94% | a rover slow to answer 64%; a relay slow to answer 21% | 676 | 42 |
+| Gather | 1.08 | 0.99 | 1.03 | 1.05 | 6.6, 0.6, 0.2, 0.9 | 17%, 0%, 83% | a relay slow to answer 57%; a relay waiting for others 43% | 1068 | 198 |
+| Requests for a retry | 0.05 | 0.04 | 0.05 | 0.05 | 2.0, 0.9, 0.0, 1.7 | 1%, 0%, 99% | a relay slow to answer 100% | 6 | 6 |
+| Spread | 0.28 | 0.19 | 0.24 | 0.27 | 5.0, 1.3, 0.1, 2.1 | 2%, 0%, 98% | a relay waiting for others 72%; a relay slow to answer 20% | 632 | 135 |
+| Window: roll calls, orders | 0.43 | 0.35 | 0.41 | 0.42 | 3.0, 0.8, 0.0, 1.5 | 1%, 0%, 99% | a relay slow to answer 68%; a relay waiting for others 30% | 93 | 33 |
+| Window: contests, echoes | 0.69 | 0.52 | 0.65 | 0.69 | 5.1, 1.6, 0.1, 2.3 | 5%, 0%, 95% | a rover slow to answer 64%; a relay slow to answer 13% | 1053 | 81 |
+| Window: exchange | 2.34 | 2.26 | 2.32 | 2.33 | 6.9, 1.3, 0.1, 2.2 | 1%, 0%, 99% | a relay waiting for others 59%; a relay slow to answer 41% | 3181 | 1145 |
+| Window: requests for a retry | 0.05 | 0.05 | 0.05 | 0.05 | 2.2, 1.0, 0.0, 1.6 | 1%, 0%, 99% | a relay slow to answer 100% | 7 | 7 |
+| Holds for faults | 1.61 | 0.84 | 1.09 | 1.53 | 7.2, 0.3, 1.4, 0.4 | 33%, 21%, 46% | a new process 88% |  |  |
+| Deadline, questions, inputs | 0.54 | 0.07 | 0.10 | 0.12 | 11.9, 0.9, 0.7, 0.5 | 46%, 0%, 54% | a rover slow to answer 86%; a relay slow to answer 14% |  |  |
+| Last deadline, stopping, `check` | 0.35 |  |  |  | 6.9, 0.6, 0.2, 1.9 | 25%, 0%, 75% |  |  |  |
+
+| Request | Median, ms | Slowest 1%, from |
+|---|---|---|
+| `submit`, between runs | 0.98 | 1.72 |
+| `result`, between runs | 0.19 | 0.50 |
+| `submit`, while runs race | 1.46 | 5.13 |
+| `result`, while runs race | 0.22 | 0.71 |
+
+The same build took turns with 0.15.0 on the seeds 86400 to 86403:
+
+| Seconds | 0.15.0 | Now | Ratio of the means |
+|---|---|---|---|
+| `demo` | 6.5, 7.3, 5.9, 5.9 | 6.4, 7.3, 7.0, 8.3 | 1.13 |
+| Its CPU | 45, 47, 39, 39 | 49, 56, 52, 60 | 1.27 |
+| `simulate`, eight runs | 6.1, 5.8, 8.8, 8.0 | 8.7, 7.0, 7.1, 9.2 | 1.12 |
+| `check` on those runs | Fails twice | Passes | |
+
+**Both are over the tenth that was allowed,** though the ranges overlap. A run has 27% more air and 27 more blocks, and the three more searches for the fence are about 6 s of the demo's CPU.
