@@ -158,9 +158,13 @@ impl<'a> Session<'a> {
         let mut owed = self.owed_dates();
         owed.retain(|&it| own.as_ref().is_none_or(|own| own.number != it));
         let away = &mut self.dating.away;
+        let is_own = own.is_some();
         let place = own.and_then(|own| away.iter().position(|it| it.0 == own.number));
         let Some(overtaken) = place.filter(|_| message.id.is_some()) else {
-            self.dating.is_due |= away.is_empty() && !self.was_last_date(message);
+            let is_displaced = away.is_empty() && !self.was_last_date(message);
+            self.dating.is_due |= is_displaced;
+            // A bridge has brought an old one back, which passes for current. So it is replaced even by a stale one.
+            self.dating.last.take_if(|_| is_displaced && is_own);
             return Ok(());
         };
         let (_, date) = away.drain(..=overtaken).next_back().expect("it is away");
