@@ -381,6 +381,8 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A bridge brought back an old date](bugs/a-bridge-brought-back-an-old-date.md)
+- [A test waited too late for a parked rover's save](bugs/a-test-waited-too-late-for-a-save.md)
 - [A backup at base camp silenced a rover's API](bugs/a-backup-silenced-a-rover-s-api.md)
 - [A benchmark read an old gateway's address](bugs/a-benchmark-read-an-old-address.md)
 - [A cover was rounded up onto its listener](bugs/a-cover-rounded-up-onto-its-listener.md)

@@ -64,4 +64,4 @@ A second reader, a model which wrote none of them, read the changes from 02d0a3a
 
 The limits for 800 rovers only follow recorded costs: 0.98 s of air for 0.97 ([the beacon](a-beacon-that-is-passed-on.md#cost-and-what-is-left)), and with [retries](a-second-attempt-with-its-own-acceptors.md) 2.2, 45 and 180 s for 1.4, 30 and 112, and a deadline of 5.0 s for 4.7. The rest are stricter or as strict, among them the test of memory that begins 300 runs later, the twins' six more runs, the audit's 24 pairs for 12, and `search --disks`, which keeps a holder of each run that a quorum has marked.
 
-No second reader has seen the changes after that. The test of a relay that misses the roll call now plays it twice: one that stays asleep must be named as down, and one that wakes and enters must not, as [its entry is proof](bugs/lost-rows-named-live-relays.md). The set-ups or edits of five planted bugs, which the new order of phases had left uncaught, were adapted to it.
+No second reader has seen the changes after that. The test of a relay that misses the roll call now plays it twice: one that stays asleep must be named as down, and one that wakes and enters must not, as [its entry is proof](bugs/lost-rows-named-live-relays.md). The set-ups or edits of five planted bugs, which the new order of phases had left uncaught, were adapted to it. The test of a parked rover's vote [holds its clock earlier](bugs/a-test-waited-too-late-for-a-save.md).

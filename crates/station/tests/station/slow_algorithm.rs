@@ -243,11 +243,17 @@ fn a_parked_rover_votes_while_its_algorithm_overruns() {
     let block_of = |kind| (0..).find(|&it| timing.block(it).kind == kind).unwrap();
     for run in 1..3 {
         std::thread::sleep(Duration::from_nanos(timing.period_ns));
-        // This channel does not wait for the parked rover's two saves.
-        for block in [block_of(PhaseKind::Contest), block_of(PhaseKind::Count) - 1] {
+        // This channel does not wait for the parked rover's saves, so it is held in the silences that are for them.
+        for block in [PhaseKind::RollCall, PhaseKind::Count].map(|it| block_of(it) - 1) {
             let before = writes(&site);
             site.play_to(run, timing.block(block).first_slot);
             wait_until(|| writes(&site) != before);
+            // One save may follow another.
+            wait_until(|| {
+                let before = writes(&site);
+                std::thread::sleep(Duration::from_millis(500));
+                writes(&site) == before
+            });
         }
         site.play_through(run);
         assert_eq!(site.status(relays[0]).last_commit.unwrap().run, run);
