@@ -8,6 +8,7 @@
 //   tear-erasure COUNT       The same, counting erasures alone.
 //   dump FILE, load FILE     Copy the flash out, or copy it in and restart.
 //   fix lost|found           The GPS receiver stops or starts its pulses and lines.
+//   lead SECONDS             Its lines are so far ahead.
 //   hum GAP                  Stray edges reach the pulse's pin so far apart, or none if that is 0.
 //   reader gone|back         The host stops or starts taking bytes.
 //   halt                     The processor is stuck until a restart.
@@ -131,6 +132,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
         long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap, wrapsAt = Never, crystalOff, lineOff, listensSince = Never, listened;
+        long lead;
         bool isDead, isStuck, isReaderGone, isCrystalOff, isLineOff, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
@@ -247,7 +249,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 else if (hasFix && now % Second == 0)
                 {
                     RaisePin();
-                    Type($"time {now / Second}");
+                    Type($"time {(long)(now / Second) + lead}");
                 }
             }
         }
@@ -282,6 +284,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 var rest = string.Join(" ", words.Skip(1));
                 switch (words[0])
                 {
+                    case "lead": lead = long.Parse(rest); break;
                     case "fix": hasFix = rest == "found"; break;
                     case "hum": humGap = long.Parse(rest); break;
                     case "halt": cpu.IsHalted = isStuck = true; break;

@@ -260,6 +260,20 @@ def wrong_time(survey: Survey) -> None:
     survey.board.tell("wait 4000000")
 
 
+def wrong_first_time(survey: Survey) -> None:
+    """After a restart the receiver's lines are far ahead, and the rover takes an input before they are right."""
+    board = survey.board
+    board.tell(f"lead {50_000 * PERIOD_S}")
+    board.restart(board.dump("now"))
+    board.tell("wait 3000000")
+    told = board.ask("add 9 early")
+    require(told["first_run"] > 50_000, f"the wrong time was not believed: {told}")
+    board.tell("lead 0")
+    board.tell("wait 5000000")
+    survey.acks.append((survey.own, 9, survey.runs))
+    require(survey.play() or survey.play(), "the wrong time kept the firmware out")
+
+
 def hum(survey: Survey) -> None:
     """The pulse's wire picks up hum: during a run, and then while the receiver is off."""
     board = survey.board
@@ -333,7 +347,18 @@ def long_results(survey: Survey) -> None:
 
 MISHAPS = {
     it.__name__: it
-    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, sleep, total, long_results)
+    for it in (
+        backlog,
+        no_time,
+        wrong_time,
+        wrong_first_time,
+        hum,
+        no_reader,
+        stuck,
+        sleep,
+        total,
+        long_results,
+    )
 }
 
 

@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 
 use quiet_mesh_core::change::{Changeover, Heard, Standing};
 use quiet_mesh_core::{
-    Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Plan, Planning, Run,
-    RunTimes, Serial, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
-    unabridge,
+    Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Plan, Planning,
+    RUNS_OF_PROOF, Run, RunTimes, Serial, Slot, Store, SyncWords, Time, Timing, abridge,
+    erasing_stack, first_write, unabridge,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +95,8 @@ impl<F: Nor> Rover<F> {
 
     pub(crate) fn save(&mut self) {
         while let Some(write) = self.node.poll_write(&self.store) {
-            self.node.written(self.store.put(&write).is_ok());
+            let saved = self.store.put_after(self.node.taken_back_from(), &write);
+            self.node.written(saved.is_ok());
         }
     }
 
@@ -187,12 +188,33 @@ impl<F: Nor> Rover<F> {
         }
     }
 
+    /// The fleet's word proves the time too.
+    fn proven_run(&self) -> Run {
+        self.proof.sure_run.max(self.node.heard_run().unwrap_or(0))
+    }
+
+    /// Forgets every time after `now`, if that was a wrong clock's and has cost no key. A short step is waited out.
+    #[inline(never)]
+    fn go_back(&mut self, now: Time) -> Option<()> {
+        let latest = self.latest().run().max(Some(self.node.keys().run()))?;
+        let (run, slot) = (self.proven_run(), self.fleet.timing().slots_per_run);
+        if now < (Time::At { run, slot }) || latest <= now.run()? + RUNS_OF_PROOF {
+            return None;
+        }
+        let secrets = (self.identity.held[0].keys.clone()?, (self.random)());
+        let mut recent = self.node.recent();
+        recent.read(&self.store).ok()?;
+        (self.node.go_back(now, self.fleet.clone(), secrets, recent)).ok()?;
+        (self.proof, self.last_read) = (ClockProof::new(run, None), None);
+        self.changes.follow(&mut self.node);
+        Some(())
+    }
+
     /// Also erases the keys of the runs before it.
     fn end_run(&mut self) -> Result<(), Error> {
         self.changes.end_run(&self.node);
         self.follow_changes();
-        // The fleet's word proves the time too.
-        let run = self.proof.sure_run.max(self.node.heard_run().unwrap_or(0));
+        let run = self.proven_run();
         if let Some(keys) = &mut self.identity.held[0].keys
             && keys.run() < run
             && keys.advance_to(run.min(self.node.keys().run()))
@@ -263,6 +285,7 @@ fn changeover(identity: &Identity, fleet: &Arc<Fleet>, salt: u64) -> Changeover 
 
 impl<F: Nor> Host for Rover<F> {
     fn advance(&mut self, now: Time) {
+        self.go_back(now);
         let timing = self.fleet.timing();
         let slot = match now {
             Time::At { slot, .. } => slot,

@@ -173,7 +173,24 @@ impl<F: Nor> Store for FlashStore<F> {
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
+        self.put_after(None, write)
+    }
+}
+
+impl<F: Nor> FlashStore<F> {
+    /// Saves `write`, having erased the aborts from the run that is `taken_back` on.
+    pub(crate) fn put_after(
+        &mut self,
+        taken_back: Option<Run>,
+        write: &Write,
+    ) -> Result<(), StoreError> {
         let (mut changes, mut kept) = (BTreeMap::new(), None);
+        if let Some(first) = taken_back {
+            let aborts = &mut kept.insert(self.kept()?).aborts;
+            while let Some((run, _)) = aborts.pop_if(|it| it.0 >= first) {
+                changes.insert(Record::Outcome(run).key(), &[][..]);
+            }
+        }
         let mut blocks = BTreeMap::new();
         let is_of_a_run = |it| matches!(it, Record::Outcome(_) | Record::Learned(_));
         let packed = Vec::from_iter(

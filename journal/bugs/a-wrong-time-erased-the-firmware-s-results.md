@@ -10,4 +10,4 @@
 
 **Cost.** Each save of an outcome writes both lists. The most worn page still has 4,468 erasures in 90 days. A true step of the time is followed two seconds later.
 
-**Left.** The first time after a start or a lost pulse is believed, and the firmware cannot go back from it as the daemon does. That costs runs, and no result.
+The first time after a start [was still believed for good](the-firmware-never-went-back.md).
