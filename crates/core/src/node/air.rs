@@ -154,20 +154,14 @@ impl Node {
     }
 }
 
-/// Earlier releases saved no paths that are astray, and the earliest no time.
 fn read_link_estimates(bytes: &[u8]) -> Option<Measured> {
-    let record = Record::LinkEstimates;
-    let dated = || (record.decode(bytes)).or_else(|_| record.decode(bytes).map(|it| (it, None)));
-    let placed = || {
-        (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())))
-    };
     let mut measured: Measured;
     (
         measured,
         measured.1.stored_at,
         measured.1.away_m,
         measured.1.astray,
-    ) = placed().ok()?;
+    ) = Record::LinkEstimates.decode(bytes).ok()?;
     Some(measured)
 }
 
