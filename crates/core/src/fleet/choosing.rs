@@ -1,6 +1,6 @@
 //! Chooses a class's timetable, and expands one that is stated.
 
-use crate::fence::timetable::{Load, ROUNDS, Shape, Timetable};
+use crate::fence::timetable::{LEAST_SPARE_LEN, Load, ROUNDS, Shape, Timetable};
 use crate::{
     Choices, Class, FenceChoices, PhaseKind, RadioRate, RowSize, ScheduleKind, Stated, TAG_LEN,
     Timing,
@@ -40,19 +40,46 @@ impl Class {
     /// None if what is stated makes no run of this class.
     pub(super) fn expand(&self) -> Option<(Timing, Option<Timetable>)> {
         let (period_s, choices) = self.choose();
+        let period_ns = period_s * NS_IN_A_SECOND;
         let timetable = match (self.shape(), choices.fence) {
-            (Some(shape), Some(it)) => Some(
-                self.expand_fence(shape, it)?
-                    .with_window(self.window(shape, it.retries_window)?),
-            ),
+            (Some(shape), Some(it)) => {
+                let (least, window) = (
+                    self.expand_fence(shape, it)?,
+                    self.window(shape, it.retries_window)?,
+                );
+                // One more save is for the change-over.
+                let other_ns = window.as_ref().map_or(0, Timetable::air_ns)
+                    + (saves(&least) + 1) * choices.save_ms * NS_IN_A_MS;
+                let fits = |it: &Timetable| 2 * (it.air_ns() + other_ns) <= period_ns;
+                let roomy = self.with_room_for_unread(shape, it, &least).filter(fits);
+                Some(roomy.unwrap_or(least).with_window(window))
+            }
             (None, None) => None,
             _ => return None,
         };
         let timing = Timing {
-            period_ns: period_s * NS_IN_A_SECOND,
+            period_ns,
             ..Timing::with(self, timetable.as_ref(), choices.save_ms)
         };
         Some((timing.with_time_to_change_over(), timetable))
+    }
+
+    /// The `least` timetable of these choices with [that room](Load::unread_len), unless it has as much already.
+    fn with_room_for_unread(
+        &self,
+        shape: Shape,
+        it: FenceChoices,
+        least: &Timetable,
+    ) -> Option<Timetable> {
+        let lengths = self.sealed_lengths(it.row_size);
+        // A small fleet has enough to spare.
+        let has_len = LEAST_SPARE_LEN / 2 + lengths.displaced * usize::from(it.is_roomy);
+        let load = Load {
+            unread_len: lengths.unread.checked_sub(has_len)?,
+            ..least.load()
+        };
+        Timetable::with_frames(shape, load, it.body_lens)?
+            .with_beacon(it.beacon_slots, it.beacon_len)
     }
 
     /// [How long the shortest invitation lasts](Timing::invited_seconds), for a fence's `travel_m`. Shared blobs

@@ -182,12 +182,12 @@ impl Replica {
             .states
             .iter()
             .for_each(|it| enclosures.take_state(it));
-        let held = entries.iter().filter_map(|it| it.1.entry.snapshot);
-        enclosures.note_read(
-            held.filter(|&it| Some(it) <= self.version())
-                .map(|it| it.run)
-                .max(),
-        );
+        // A rover whose snapshot is of a run that came to nothing has still read the last that it committed.
+        let read = |it: &Entry| match it.snapshot <= self.version() {
+            true => it.snapshot.map(|it| it.run),
+            false => it.committed,
+        };
+        enclosures.note_read(entries.iter().filter_map(|it| read(&it.1.entry)).max());
         let mut left = Some(lengths.enclosures - lengths.state);
         let urgent = inputs.urgent.iter().take_while(|it| {
             left = left.and_then(|left| left.checked_sub(it.1.len()));
@@ -204,7 +204,8 @@ impl Replica {
             halvings: 0,
             has_setting: true,
         };
-        let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH);
+        let unread_len = self.fleet.timetable().map_or(0, |it| it.load().unread_len);
+        let table_room = len.saturating_sub(lengths.enclosures + HEAD_GROWTH + unread_len);
         loop {
             let draft = self.lay(head, &cut, inputs);
             let adds =
@@ -345,7 +346,7 @@ impl Replica {
                 setting: (cut.has_setting)
                     .then(|| Setting::of(&self.fleet, &snapshot, inputs.relays_down)),
                 is_brief: is_long && !cut.has_orders,
-                displaced: Vec::new(),
+                displaced: Default::default(),
             });
         }
         SealedProposal {

@@ -358,11 +358,11 @@ impl RowCipher {
         for (alias, standing) in entrants {
             let id = self.id_of(alias);
             let mut row = snapshot.ids().contains(&id).then(|| snapshot.row(id))?;
-            let displaced = step.displaced.iter().find(|it| it.0 == alias);
+            let displaced = step.displaced.get(alias);
             standings.extend(has_orders.then_some((id, standing)));
             let values = match displaced {
                 Some(it) => sealing
-                    .open_values(tweak(alias, Some(run), false), words(&it.1))
+                    .open_values(tweak(alias, Some(run), false), words(it))
                     .map(|it| it.0),
                 None => (row.name.run == Some(run)).then_some(row.values),
             };

@@ -1,6 +1,7 @@
 //! The forms in which entries and proposals cross a fence. Rovers go by aliases in them, and no length
 //! depends on a value.
 
+mod displaced;
 mod folding;
 
 use alloc::borrow::Cow;
@@ -10,6 +11,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::displaced::Displaced;
 use self::folding::{fold, pack_numbers, unfold, unpack_numbers};
 use super::enclosed::{Enclosed, Role};
 use super::entry::{Standing, has_values};
@@ -77,7 +79,7 @@ pub(super) struct Step {
     /// Whether all but the newest receipts are to be dropped, for room.
     pub is_brief: bool,
     /// Those of its rows that a later run has written over.
-    pub displaced: Vec<(StationId, Vec<u8>)>,
+    pub displaced: Displaced,
 }
 
 impl Step {
@@ -92,7 +94,7 @@ impl Step {
     /// Keeps what it needs of a `row` that is about to be written over.
     pub fn keep(&mut self, alias: StationId, row: &Row) {
         if row.name.run == Some(self.page.run) {
-            self.displaced.push((alias, block(row.values)));
+            self.displaced.insert(alias, block(row.values));
         } else if let Some(setting) = &mut self.setting {
             setting.cover(self.page.run, alias, row, block(row.values));
         }

@@ -1034,7 +1034,7 @@ fn a_later_proposal_gives_exactly_the_results_that_no_rover_has_read() {
 }
 
 #[test]
-fn the_whole_fleet_s_unread_result_goes_before_the_members_of_the_next_run() {
+fn where_room_is_short_the_whole_fleet_s_unread_result_goes_before_the_members_of_the_next_run() {
     let table = &mut Table::new(800, &["census"], 0);
     table.play(|_| true);
     let decision = table.play_unread(|id| id % 10 > 0);

@@ -16,4 +16,4 @@ pub const TAG_LEN: usize = 16;
 pub(crate) const SHORT_TAG_LEN: usize = 8;
 
 /// Part of the frames' key, so that a program never reads a frame of another layout as its own.
-pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 25";
+pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 26";

@@ -14,14 +14,14 @@ fn east_m(scenario: &Scenario, id: StationId) -> f64 {
     scenario.station(id).place.x_m
 }
 
-fn blocks(sim: &Sim) -> Vec<Block> {
+pub fn blocks(sim: &Sim) -> Vec<Block> {
     let timing = sim.fleet().timing();
     Vec::from_iter((0..timing.blocks_per_run()).map(|it| timing.block(it)))
 }
 
 /// Ends the run, which must count all but one in a hundred of those that are `owed` it.
 #[track_caller]
-fn counts(sim: &mut Sim, owed: &[StationId], case: impl std::fmt::Debug) {
+pub fn counts(sim: &mut Sim, owed: &[StationId], case: impl std::fmt::Debug) {
     let run = sim.play_run(&mut ());
     let is_member = |&&id: &&_| decision(sim, id, run).is_some_and(|it| !it.excluded.contains(&id));
     let (members, all) = (owed.iter().filter(is_member).count(), owed.len());

@@ -1,5 +1,6 @@
 //! The simulator, and the protocol played in it.
 
+mod aftermath;
 mod algorithms;
 mod announcements;
 mod beacons;

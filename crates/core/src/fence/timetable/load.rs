@@ -10,7 +10,7 @@ pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
 pub(super) const LEAST_CROWD: usize = 24;
 
 /// What claims and handovers may add to a small fleet's proposal.
-const LEAST_SPARE_LEN: usize = 500;
+pub(crate) const LEAST_SPARE_LEN: usize = 500;
 
 /// What a class says of all else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct Load {
     pub usual_row: usize,
     /// The bytes of a usual proposal.
     pub proposal_len: usize,
+    /// What it has beyond that for the rows of a run that no rover has read, so that the next can count them all again.
+    pub unread_len: usize,
     /// The bytes of one sender's orders, and of the states that rovers hand in.
     pub bundle_len: usize,
     /// The blobs have time for both in every run.
@@ -80,6 +82,7 @@ impl Load {
             longest_row: lengths.longest_row,
             usual_row: lengths.usual_row,
             proposal_len: lengths.proposal,
+            unread_len: 0,
             bundle_len: lengths.bundle,
             state_len: lengths.state,
             shares_blobs: shape.is_some_and(|it| it.callers == 1),
@@ -105,7 +108,8 @@ impl Load {
 
     /// Every proposal is padded to this, so that whether it arrives does not depend on the rovers.
     pub fn longest_proposal(&self) -> usize {
-        self.proposal_len + (self.proposal_len / 8).max(self.proposal_len.min(LEAST_SPARE_LEN))
+        let spare = (self.proposal_len / 8).max(self.proposal_len.min(LEAST_SPARE_LEN));
+        self.proposal_len + spare + self.unread_len
     }
 
     /// The same for a proposal with its preface, on a fence of so many `stations`. That has a head, the asks, a

@@ -19,6 +19,7 @@ pub use contests::Contest;
 pub(crate) use contests::ROUNDS;
 pub use law::*;
 pub use layout::Layout;
+pub(crate) use load::LEAST_SPARE_LEN;
 pub use load::Load;
 pub(crate) use pool::{POOLERS, PoolTurn};
 pub use shape::Shape;

@@ -179,10 +179,12 @@ impl RelayState {
         self.has_deliveries = blob_buffer.has_deliveries();
     }
 
-    pub fn end_run(&mut self, relay: &Relay, is_decided: bool) {
+    pub fn end_run(&mut self, relay: &Relay, preface: Option<&Preface>, is_decided: bool) {
         self.link_estimates = relay.link_estimates().clone();
         self.link_estimates.was_heard_badly = relay.was_heard_badly();
-        self.link_estimates.last_list = relay.list_of_text();
+        // A text with no quorum behind it has brought no snapshot. No rover bears on that count.
+        let had_quorum = preface.is_some_and(|it| it.relays_heard >= self.fleet.quorum());
+        self.link_estimates.last_list = relay.list_of_text().filter(|_| had_quorum);
         self.has_committed |= is_decided;
         (self.bundles, self.urgent, self.states, self.handed) = Default::default();
     }

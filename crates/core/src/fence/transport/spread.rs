@@ -242,6 +242,7 @@ impl Spread {
 
     fn follow(&mut self, met: TextId, is_better: bool) -> Result<(), Discard> {
         if is_better {
+            assert!(!self.follows_own_list(), "its own acceptors' text stays");
             let own = self.draft.take_if(|it| it.0 == met);
             *self = Spread {
                 draft: self.draft.take(),

@@ -177,7 +177,7 @@ impl Carrier for Fenced {
         };
         self.decided_header = round.sealed_header.filter(|_| round.player.is_decided());
         if let (Some(relay_state), Player::Relay(relay)) = (&mut self.relay_state, &round.player) {
-            relay_state.end_run(relay, self.decided_header.is_some());
+            relay_state.end_run(relay, round.preface.as_ref(), self.decided_header.is_some());
             // It may only have been jammed in the roll call, or have missed that.
             relay_state.link_estimates.is_deaf &= !round.has_heard && !self.under_way_at_boot;
         }

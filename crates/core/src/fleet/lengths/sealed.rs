@@ -55,6 +55,8 @@ pub(crate) struct SealedLengths {
     pub salts: usize,
     /// What it needs more if an algorithm's state has not come: each row of the last run, with an alias and a length.
     pub displaced: usize,
+    /// What it needs more if no rover has read the last run: each row of that, and a bit for its alias.
+    pub unread: usize,
     /// What the snapshot's handovers may add to a proposal.
     pub handovers: usize,
 }
@@ -103,6 +105,7 @@ impl Class {
             proposal,
             salts,
             displaced: self.state_bytes.min(1) * self.rovers() * (values + 3),
+            unread: self.rovers() * values + self.rovers().div_ceil(8),
             handovers: (proposal / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
         }
     }

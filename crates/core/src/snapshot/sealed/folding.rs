@@ -104,7 +104,7 @@ impl Plain {
             standings: pack_numbers(&numbers),
             setting: None,
             is_brief: false,
-            displaced: Vec::new(),
+            displaced: Default::default(),
         })
     }
 
