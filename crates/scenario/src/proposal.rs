@@ -60,6 +60,7 @@ impl Scenario {
             from.extend(tip);
             lines.push(line);
         }
+        close_rings(&mut lines, rovers, range_m);
         let grain_m = range_m / 25.0;
         let width_m = (width_m(offsets_m) / grain_m).ceil().max(5.0) * grain_m;
         let ground = ground(&lines, width_m);
@@ -71,6 +72,23 @@ impl Scenario {
             && main_m >= least_m.max(ground.length_m() / 3.0)
             && 10 * rovers.iter().filter(is_beside).count() <= rovers.len();
         Some(ground).filter(|it| is_canyon && it.validate().is_ok())
+    }
+}
+
+/// A branch ends where the rovers are near some line, so round a ring two ends stop short of each other. This joins
+/// any two with rovers all the way between them, and no line.
+fn close_rings(lines: &mut Vec<Vec<Place>>, rovers: &[Place], range_m: f64) {
+    let ends = Vec::from_iter(lines.iter().flat_map(|it| [it[0], it[it.len() - 1]]));
+    let pairs = (ends.iter().enumerate()).flat_map(|(nth, a)| ends[..nth].iter().map(|b| [*a, *b]));
+    for [a, b] in pairs.filter(|[a, b]| a.distance(*b) < (2.0 * BRANCH + STEP) * range_m) {
+        let between =
+            (1..8).map(|it| place(coord(a) + (coord(b) - coord(a)) * f64::from(it) / 8.0));
+        let is_worked = |at: Place| rovers.iter().any(|it| it.distance(at) < STEP * range_m);
+        let middle = place((coord(a) + coord(b)) / 2.0);
+        let is_bare = ground(lines, 0.0).distance_m(middle) > 0.45 * a.distance(b);
+        if a.distance(b) > STEP * range_m && is_bare && between.into_iter().all(is_worked) {
+            lines.push(centred(&[a, b], rovers, range_m, true));
+        }
     }
 }
 

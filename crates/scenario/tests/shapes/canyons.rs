@@ -116,8 +116,7 @@ fn a_proposed_ground_follows_the_true_one() {
 }
 
 #[test]
-#[should_panic(expected = "it has a gap")]
-fn known_issue_a_proposed_ground_follows_a_ring() {
+fn a_proposed_ground_follows_a_ring() {
     let mut scenario = generate::basin(200, 1);
     let radius_m = 5.0 * scenario.range_m;
     for (nth, it) in (0..).zip(&mut scenario.stations) {
