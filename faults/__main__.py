@@ -6,6 +6,7 @@ import os
 import random
 import sys
 from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
+from collections.abc import Collection
 from pathlib import Path
 
 from . import air, host, log, nodes
@@ -101,6 +102,7 @@ def arguments() -> Namespace:
     season.add_argument("--courier", default="target/debug/examples/courier", help="in Rust")
     season.add_argument("--min-progress", type=float, default=100, help="percent of what is owed")
     season.add_argument("--spare", nargs="*", default=[], help="kinds or targets of faults")
+    season.add_argument("--known", nargs="*", default=[], help="rules that a known issue breaks")
     command("season", "play a season from the broker to the result", season).add_argument(
         "seed", type=int
     )
@@ -110,9 +112,11 @@ def arguments() -> Namespace:
     it.add_argument("--count", type=int, default=40)
     it.add_argument("--jobs", type=int, default=4)
 
+    it = command("season-controls", "falsify sound seasons, and see that their judge fails")
+    it.add_argument("seasons", type=Path, nargs="+")
+
     for it in (
         command("judge-season", "judge a season's record again"),
-        command("season-controls", "falsify a sound season, and see that its judge fails"),
         command("collect", "restart the stations that `cluster` left, for their reports", program),
         command("verify", "judge a history"),
         command("controls", "falsify a sound history, and see that `verify` fails"),
@@ -133,12 +137,13 @@ async def collect(history: Path, program: str) -> None:
     log.write(history / "reports.jsonl", reports)
 
 
-def print_verdict(verdict: Verdict) -> bool:
+def print_verdict(verdict: Verdict, known: Collection[str] = ()) -> bool:
     print(json.dumps(verdict.figures))
     for rule, breaches in verdict.breaches.items():
         print(f"BREACH of {rule}, {len(breaches)} times", *breaches[:5], sep="\n  ")
-    print("FAILED" if verdict.breaches else "passed")
-    return not verdict.breaches
+    has_failed = any(it not in known for it in verdict.breaches)
+    print("FAILED" if has_failed else "only known issues" if verdict.breaches else "passed")
+    return not has_failed
 
 
 def main(args: Namespace) -> bool:
@@ -172,13 +177,13 @@ def main(args: Namespace) -> bool:
 
             args.out = args.out.absolute()
             asyncio.run(play(args))
-            return print_verdict(judge(SeasonRecord.read(args.out)))
+            return print_verdict(judge(SeasonRecord.read(args.out)), args.known)
         case "seasons":
             return play_seasons(args)
         case "judge-season":
             return print_verdict(judge(SeasonRecord.read(args.history)))
         case "season-controls":
-            return run_season_controls(SeasonRecord.read(args.history))
+            return run_season_controls(list(map(SeasonRecord.read, args.seasons)))
     return True
 
 

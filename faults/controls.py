@@ -274,10 +274,13 @@ def with_relays_down(named: list[int], line: Line) -> Line:
 
 
 def run_controls(record: Record) -> bool:
-    if verify(record).breaches:
+    if (verdict := verify(record)).breaches:
         raise SystemExit("the controls need a record with no breach")
-    caught = []
+    caught, untried = [], set(verdict.rules)
     for what, rule, false_record in falsifications(record):
         caught.append(rule in verify(false_record).breaches)
         print(f"{'caught' if caught[-1] else 'MISSED'}: {what} ({rule})")
-    return all(caught)
+        untried.discard(rule)
+    for rule in untried:
+        print(f"MISSED: nothing breaks {rule}")
+    return all(caught) and not untried

@@ -32,6 +32,8 @@ WATCH_S = 0.5
 STORE, OWN_LOG = "state/store.redb", "identity/own-entry"
 # With it, a rover still knows the keys of a log that it has lost.
 KEY_LIST = "identity/key-list"
+# With it, a rover knows at its start that it has lost its log.
+LOG_TRACE = "identity/log-trace"
 
 
 async def play(args: Namespace) -> None:
@@ -184,7 +186,7 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
         with suppress(OSError):
             await asyncio.to_thread(swap_disk, client, kind, client.random.random() < 0.5)
     if kind == "rollback" and not (station.folder / OWN_LOG).exists():
-        client.note("unnoticed")
+        client.note("unnoticed", is_image=not (station.folder / LOG_TRACE).exists())
     elif kind in DISK_LOSSES and not is_fragile(station.id):
         client.note("log-kept")
     client.note("healed", kind=kind)
@@ -201,8 +203,8 @@ def swap_disk(client: Client, kind: str, renews_backup: bool) -> None:
     store, backup = station.folder / STORE, station.folder / "backup.redb"
     if kind in DISK_LOSSES and is_fragile(station.id):
         destroy_own_log(station.folder, has_inputs=bool(client.on_this_disk) and client.is_upgraded)
-        if client.random.random() < 0.5:
-            (station.folder / KEY_LIST).unlink(missing_ok=True)
+        for name in client.random.choice(((), (KEY_LIST,), (KEY_LIST, LOG_TRACE))):
+            (station.folder / name).unlink(missing_ok=True)
     if kind == "rollback":
         copy_synced(backup, store)
     elif store.exists() and (renews_backup or not backup.exists()):

@@ -64,6 +64,8 @@ class Loss:
     ended_in_a_crash: bool = False
     may_be_noticed: bool = True
     kept_log: bool = False
+    # Nothing on the disk shows that it is old.
+    is_image: bool = False
 
 
 @dataclass
@@ -85,6 +87,12 @@ class Rover:
     new_disks_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
     first_bad_disk: float = math.inf
+
+    def is_unproven_image(self, place: float, first_run: int) -> bool:
+        """Whether it ran from an image then, and had yet to commit a run. An input of that time has no date."""
+        images = (it for it in self.losses if it.is_image and it.healed_at <= place)
+        commits = [run for run, it in self.outcomes.items() if it == "committed"]
+        return any(not any(it.run < run < first_run - 1 for run in commits) for it in images)
 
     def may_doubt(self, sent_in: int, told_in: int) -> bool:
         """Whether it has restarted since it took an order, on a disk that may have lost writes."""
@@ -117,6 +125,7 @@ def rovers_and_fence(record: Record) -> tuple[dict[int, Rover], dict[int, Rover]
                 offers[event["offer"]].is_refused = True
             case "unnoticed":
                 rovers[event["station"]].losses[-1].may_be_noticed = False
+                rovers[event["station"]].losses[-1].is_image = event["is_image"]
             case "log-kept":
                 rovers[event["station"]].losses[-1].kept_log = True
             case "unsettled":

@@ -187,6 +187,7 @@ def judge_input(
     loss = next((it for it in rover.losses if entered.acked_at < it.healed_at), None)
     is_at_risk = loss is not None and (member_in is None or member_in > loss.run)
     fates = {it["fate"] for it in entered.fates}
+    may_be_dropped = rover.is_unproven_image(entered.acked_at, run)
     verdict.figures["fates asked"] += len(entered.fates)
     verdict.figures["inputs reported lost"] += "lost" in fates
     is_early = any(
@@ -197,10 +198,13 @@ def judge_input(
         (not is_early, "called an input counted that no run had counted"),
         (not {"lost", "counted"} <= fates, "called an input both lost and counted"),
         ("lost" not in fates or is_at_risk, "lost an input that a disk or a run held"),
-        ("unknown" not in fates or loss is not None, "kept its disk and cannot tell a fate"),
+        (
+            "unknown" not in fates or loss is not None or may_be_dropped,
+            "kept its disk and cannot tell a fate",
+        ),
     ):
         verdict.require(holds, "reported", station, run, what)
-    if not is_at_risk or "counted" in fates:
+    if not (is_at_risk or may_be_dropped) or "counted" in fates:
         return True
     verdict.figures["inputs at risk with no known fate"] += "lost" not in fates
     return False if "lost" in fates else None

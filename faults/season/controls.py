@@ -4,20 +4,23 @@ import random
 from collections.abc import Callable, Iterator
 
 from ..log import Line
+from ..record import quorum_of
 from .judge import judge
 from .judge.changes import was_hindered
+from .judge.presence import Presence
 from .judge.progress import owed_in
-from .record import Record
+from .record import TOTAL_FIELD, Record, id_of
 
 # What was falsified, the rule that must break, and the false record's lines.
 Falsification = tuple[str, str, list[Line]]
 # The places at which each is tried.
-TRIES = 5
+TRIES = 3
 
 
 class Forger:
     def __init__(self, record: Record, seed: int) -> None:
         self.record, self.draw = record, random.Random(seed)
+        self.presence = Presence(record)
         self.end = {it: record.lines[-1][it] for it in ("t", "at")}
 
     def one(self, kind: str, suits: Callable[[Line], object] = bool) -> list[Line]:
@@ -36,6 +39,14 @@ class Forger:
 
     def without(self, suits: Callable[[Line], object]) -> list[Line]:
         return [it for it in self.record.lines if not suits(it)]
+
+    def fault(self, kind: str, machine: str, at: float, lasts: float = 0) -> list[Line]:
+        about = {"target": "station", "kind": kind, "machine": machine, "station": id_of(machine)}
+        t = self.draw.random()
+        return [
+            {"t": t, "type": "fault", "at": at} | about,
+            {"t": t, "type": "healed", "at": at + lasts, "since": t},
+        ]
 
     def everywhere(self, change: Callable[[Line, int], Line]) -> list[Line]:
         """Changes what is told of runs alike at every station and at the broker."""
@@ -93,7 +104,9 @@ class Forger:
 
     def of_inputs(self) -> Iterator[Falsification]:
         record = self.record
-        for request, told in self.settled("counted", lambda it: it.get("add", 0) > 1):
+        for request, told in self.settled(
+            "counted", lambda it: it.get("field") == "tally" and it["add"] > 1
+        ):
             station, key, add, run = request["station"], request["key"], request["add"], told["run"]
             yield "an input that counts twice", "counted", self.with_row(station, run, "tally", add)
             yield (
@@ -103,17 +116,43 @@ class Forger:
             )
             yield "a receipt of another amount", "counted", self.replacing(request, add=add + 1)
             finals = record.finals(key).__contains__
-            yield "a refused input that counts", "counted", self.changing(finals, fate="refused")
-            yield (
-                "an addition refused for good",
-                "told-refused",
-                self.changing(finals, fate="refused"),
-            )
+            refused = self.changing(finals, fate="refused", error="other")
+            yield "a refused input that counts", "counted", refused
+            yield "an addition refused for good", "told-refused", refused
             yield (
                 "`unknown` from a sound log",
                 "told-unknown",
                 self.changing(finals, fate="unknown"),
             )
+            if not record.may_lack_date(request, self.end["at"], 0):
+                wipe = self.fault(
+                    "wipe-disk", record.roster(request["at"])[station], request["at"] - 1
+                )
+                undated = self.changing(finals, fate="refused", error="undated")
+                yield "a client with notes that is called undated", "told-refused", undated + wipe
+            own = (
+                it
+                for it, machines in record.commits.items()
+                if record.roster(it).get(station) in machines
+            )
+            first, second = [
+                *(it for it in own if it >= run and station in record.members.get(it, ())),
+                0,
+                0,
+            ][:2]
+            if (
+                first == run
+                and second
+                and not record.has_lost_store(station, request["at"], self.end["at"])
+            ):
+                yield "a fate with too late a run", "counted", self.changing(finals, run=second)
+            is_dated = not record.may_lack_date(request, told["at"])
+            if is_dated and record.seasons_due_by(told["at"]) == request["meant_for"]:
+                correction = [
+                    request | {"key": "c", "add": -1},
+                    told | {"key": "c", "fate": "refused", "error": "superseded"},
+                ]
+                yield "a correction refused in its season", "told-refused", self.adding(*correction)
             yield "an input with no final answer", "answered", self.without(finals)
             yield (
                 "a fate with too early a run",
@@ -144,7 +183,9 @@ class Forger:
                 if not record.faults_of("notes", station, request["at"], self.end["at"]):
                     yield "a correction of the next season", "told-counted", self.adding(*late)
                 break
-        for request, told in self.settled("counted", lambda it: it["way"] in ("rust", "python")):
+        for request, told in self.settled(
+            "counted", lambda it: it["kind"] == "input" and it["way"] in ("rust", "python")
+        ):
             loss = told | {
                 "type": "fault",
                 "target": "station",
@@ -174,6 +215,107 @@ class Forger:
                     self.with_row(station, run, "tally", -tally),
                 )
 
+    def of_totals(self) -> Iterator[Falsification]:
+        record = self.record
+        for total, told in self.settled("counted", lambda it: it["kind"] == "total"):
+            station, run, finals = (
+                total["station"],
+                told["run"],
+                record.finals(total["key"]).__contains__,
+            )
+            if run in record.rows:
+                yield (
+                    "a total that counts twice",
+                    "totals",
+                    self.with_row(station, run, TOTAL_FIELD, total["total"]),
+                )
+                yield (
+                    "a counted total that is lost",
+                    "totals",
+                    self.with_row(station, run, TOTAL_FIELD, -1),
+                )
+            yield "a total that is `unknown`", "told-total", self.changing(finals, fate="unknown")
+            yield "a total of another season", "told-total", self.replacing(total, season=99)
+            closed = told | {"fate": "refused", "error": "season-closed", "counted": -1}
+            yield (
+                "a closed season with a wrong count",
+                "told-total",
+                self.adding(closed | {"at": 0}),
+            )
+        for correction, told in self.settled(
+            "counted", lambda it: it.get("field") == TOTAL_FIELD and it.get("add", 0) < 0
+        ):
+            if told["run"] in record.rows:
+                undone = self.with_row(
+                    correction["station"], told["run"], TOTAL_FIELD, -correction["add"]
+                )
+                yield "a correction that a late total undoes", "totals", undone
+
+    def of_records(self) -> Iterator[Falsification]:
+        record = self.record
+        for request, told in self.settled("delivered", lambda it: it["kind"] == "record"):
+            key, station = request["key"], request["station"]
+            yield "a record that is refused", "records", self.replacing(told, fate="refused")
+            for it in [it for it in record.of_type["record"] if it["key"] == key][:1]:
+                yield "a record with other data", "records", self.replacing(it, data="")
+                yield "a record that comes twice", "records", self.adding(it | {"id": "other"})
+                if not it["is_old"] and not record.faults_of(
+                    "broker", None, request["at"], it["at"]
+                ):
+                    later = request | {"key": "later", "t": self.end["t"]}
+                    first = [record.lines[0], later, it | {"key": "later"}]
+                    yield "a record that overtakes another", "records", first + record.lines[1:]
+            for history in record.last_words["history"][:1]:
+                own = [it for it in history["items"] if it["key"] == key]
+                if own and station in record.roster(self.end["at"]).keys() - record.off_for_good:
+                    yield (
+                        "a record that is kept twice",
+                        "records",
+                        self.replacing(history, items=history["items"] + own),
+                    )
+                    yield (
+                        "a delivered record that is gone",
+                        "history",
+                        self.replacing(history, items=[]),
+                    )
+
+    def of_progress(self) -> Iterator[Falsification]:
+        record, presence = self.record, self.presence
+
+        def lost(run: int) -> list[Line]:
+            return self.changing(
+                lambda it: it["type"] == "report" and it["run"] == run, status="aborted"
+            )
+
+        def is_calm(run: int) -> bool:
+            is_struck = any(
+                record.faults_of(it, None, run - 2, run + 1) for it in ("station", "fleet")
+            )
+            return (
+                not is_struck and len({record.epoch_in(it) for it in range(run - 4, run + 1)}) == 1
+            )
+
+        calm = [it for it in record.commits if owed_in(presence, it) and is_calm(it)]
+        for run in self.draw.sample(calm, min(1, len(calm))):
+            voters = sorted(presence.switched_on(run) & (record.relays or record.commits[run]))
+            away = [it for voter in voters[:2] for it in self.fault("kill", voter, run, 1)]
+            yield "a run that is lost to two voters", "progress", lost(run) + away
+            cut, healed = self.fault("cut", voters[0], run, 1)
+            cut |= {"target": "fleet", "stations": list(map(id_of, voters[:2]))}
+            yield "a run that a quorum loses to a break", "progress", [*lost(run), cut, healed]
+        for change in record.changes if not record.relays else ():
+            run, decided = change["began"], max(it for it in record.epochs if it < change["began"])
+            for rover in sorted(owed_in(presence, run) & record.commits.get(decided, set()))[:1]:
+                missed = [
+                    it
+                    for it in record.lines
+                    if (it["type"], it.get("machine")) != ("report", rover)
+                    or it["run"] not in (decided, run)
+                ]
+                if len(owed_in(presence, run)) > quorum_of(len(record.roster(decided))) + 1:
+                    away = self.fault("kill", rover, decided, 1)
+                    yield "a rover that a missed change keeps out", "rejoins", missed + away
+
     def of_readings(self) -> Iterator[Falsification]:
         record, last = self.record, max(self.record.rows)
         for request, told in self.settled("counted", lambda it: "set" in it):
@@ -197,7 +339,7 @@ class Forger:
 
     def of_orders(self) -> Iterator[Falsification]:
         record = self.record
-        for order, told in self.settled("delivered", lambda it: it["to"] is not None):
+        for order, told in self.settled("delivered", lambda it: it.get("to") is not None):
             run, finals = told["run"], record.finals(order["key"]).__contains__
             withdrawal = order | {"type": "withdrawn", "at": run}
             yield "a withdrawn order that is carried", "orders", self.adding(withdrawal)
@@ -216,7 +358,7 @@ class Forger:
                     "orders",
                     self.changing(finals, fate="unknown"),
                 )
-        if any(it["fate"] == "delivered" for it in record.of_type["answer"]):
+        if record.last_words["inbox"]:
             yield (
                 "orders that reach no inbox",
                 "inbox",
@@ -245,7 +387,7 @@ class Forger:
             yield "an outcome before its deadline", "on-time", self.replacing(it, at=run + 0.5)
             if not record.faults_of("station", it["station"], it["at"], it["at"]):
                 yield "a forgotten commit", "kept", self.adding(bare | {"status": "no-record"})
-            if it["machine"] in owed_in(record, run):
+            if it["machine"] in owed_in(self.presence, run):
                 reports = [told for told in record.of_type["report"] if told["run"] == run]
                 yield (
                     "a lost run",
@@ -253,7 +395,8 @@ class Forger:
                     self.changing(reports.__contains__, status="aborted"),
                 )
         cut = {"type": "fault", "target": "fleet", "kind": "cut", "t": 0, "at": 0}
-        yield "a season that owes no run", "tested", self.adding(cut)
+        cuts = [cut | {"stations": [it for it in range(999) if it & bit]} for bit in (1, 2)]
+        yield "a season that owes no run", "tested", self.adding(*cuts)
         for it in self.one("report", lambda it: it["status"] == "committed"):
             heard = self.replacing(it, abort={"heard": [it["station"]]})
             yield "a commit with a list of who was heard", "heard", heard
@@ -302,20 +445,27 @@ class Forger:
             if it["run"] == max(record.commits) and "result" in it
         )
         for it in self.one("changed", lambda it: it["kind"] == "stolen" and not it["hardware"]):
-            thief = {"station": it["station"], "machine": record.roster(it["at"])[it["station"]]}
+            thief = {
+                "station": it["station"],
+                "machine": record.roster(it["first_run"] - 1)[it["station"]],
+            }
             yield "a thief who is let in again", "shut-out", self.adding(last | thief)
-            slow = self.replacing(it, at=it["at"] - 9, has_waited=False)
-            yield "a theft that is due too late", "in-force", slow
+            if record.relays:
+                slow = self.replacing(it, at=it["at"] - 9, has_waited=False)
+                yield "a theft that is due too late", "in-force", slow
             yield "a rover that is shut out unasked", "roster", self.without(it.__eq__)
             yield (
                 "a theft that is refused",
                 "commands",
                 self.adding(it | {"type": "unchanged", "errors": ""}),
             )
-        for it in self.one("changed", lambda it: it["change"] in began):
-            if not was_hindered(record, it["via"], it["since"], it["first_run"]):
+        for it in self.one("changed", lambda it: it["change"] in began and not it.get("is_rival")):
+            if record.relays and not was_hindered(record, it["via"], it["since"], it["first_run"]):
                 early = max(run for run in record.epochs if run < it["first_run"])
                 yield "a change that is put off", "in-force", self.replacing(it, first_run=early)
+                restart = self.fault("kill", it["via"], it["first_run"] - 1)
+                late = self.replacing(it, first_run=early) + restart
+                yield "a change that a restart puts off", "in-force", late
             if began[it["change"]] not in record.season_starts and it["kind"] != "season":
                 yield (
                     "a season that never begins",
@@ -336,6 +486,9 @@ class Forger:
 
     def falsifications(self) -> Iterator[Falsification]:
         yield from self.of_inputs()
+        yield from self.of_totals()
+        yield from self.of_records()
+        yield from self.of_progress()
         yield from self.of_readings()
         yield from self.of_orders()
         yield from self.of_runs()
@@ -343,13 +496,19 @@ class Forger:
         yield from self.of_changes()
 
 
-def run_controls(record: Record) -> bool:
-    if judge(record).breaches:
-        raise SystemExit("the controls need a record with no breach")
-    caught: dict[str, list[bool]] = {}
-    for seed in range(TRIES):
-        for what, rule, lines in Forger(record, seed).falsifications():
-            caught.setdefault(f"{what} ({rule})", []).append(rule in judge(Record(lines)).breaches)
-    for what, tries in caught.items():
-        print(f"{'caught' if all(tries) else 'MISSED'}, in {len(tries)} places: {what}")
-    return all(map(all, caught.values()))
+def run_controls(records: list[Record]) -> bool:
+    """Between them, the records must give each rule that they are judged by a lie to catch."""
+    caught: dict[tuple[str, str], list[bool]] = {}
+    rules: set[str] = set()
+    for record in records:
+        if (verdict := judge(record)).breaches:
+            raise SystemExit("the controls need a record with no breach")
+        rules |= verdict.rules
+        for seed in range(TRIES):
+            for what, rule, lines in Forger(record, seed).falsifications():
+                caught.setdefault((what, rule), []).append(rule in judge(Record(lines)).breaches)
+    for (what, rule), tries in caught.items():
+        print(f"{'caught' if all(tries) else 'MISSED'}, in {len(tries)} places: {what} ({rule})")
+    for rule in (untried := rules - {rule for _, rule in caught}):
+        print(f"MISSED: nothing breaks {rule}")
+    return all(map(all, caught.values())) and not untried

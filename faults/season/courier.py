@@ -1,6 +1,6 @@
-"""Delivers one input or order with the Python client, and prints each answer as a line of JSON.
+"""Delivers one request with the Python client, and prints each answer as a line of JSON.
 
-Usage: courier.py FOLDER input|order BODY, or HOST:PORT:STATION in the place of the folder.
+Usage: courier.py FOLDER input|total|order|record BODY, or HOST:PORT:STATION in the place of the folder.
 """
 
 import json
@@ -32,6 +32,11 @@ def sender(place: str) -> Sender:
 def deliver(to: Sender, kind: str, body: Json) -> Json:
     if kind == "order":
         return to.order(body["text"], key=body["key"], to=body["to"], last_run=body["last_run"])
+    if kind == "total":
+        return to.total(**{it: body[it] for it in ("total", "season", "revision", "field")})
+    if isinstance(to, Station) and kind == "record":
+        tell(to.record(body["text"].encode(), key=body["key"], wait=False))
+        return to.record(body["text"].encode(), key=body["key"])
     if "add" in body:
         return to.add(body["add"], key=body["key"], field=body["field"])
     return to.set(body["field"], body["set"], key=body["key"])
@@ -41,6 +46,6 @@ if __name__ == "__main__":
     try:
         tell(deliver(sender(sys.argv[1]), sys.argv[2], json.loads(sys.argv[3])))
     except Refused as refusal:
-        tell({"fate": "refused", "error": refusal.error, "message": str(refusal)})
+        tell(refusal.problem | {"fate": "refused"})
     except Unconfirmed as end:
         tell(end.answer)

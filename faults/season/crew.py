@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import re
 import shutil
@@ -11,14 +12,16 @@ from functools import partial
 from pathlib import Path
 
 from ..log import Line
-from .site import LONGEST_WAIT_S, Machine, Site
+from ..record import quorum_of
+from .site import CAMP_KEY, LONGEST_WAIT_S, Machine, Site, ground_of
 
 FLEET = Path("operator/fleet")
 BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
 # These need the fleet to themselves.
-ALONE = ("distant", "by-hand", "old-copy", "old-copy", "algorithm", "rest", "rest")
+ALONE = ("distant", "by-hand", "algorithm", "flood", *("old-copy", "rest", "rivals") * 2)
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
+LOOK_S = 0.5
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
 WAITING = re.compile(r"Waiting, since (epoch|run) (\d+)")
 
@@ -52,6 +55,8 @@ class Crew:
         # The change that each epoch makes, and its new hardware.
         self.epochs: dict[int, tuple[Line, list[Machine]]] = {}
         self.dropped: set[int] = set()
+        # For new hardware, what had its id before, and whether that was retired.
+        self.replaced: dict[Machine, tuple[Machine | None, bool]] = {}
         self.open: list[Errand] = []
         # Two epochs with one parent, and the command that made the second.
         self.rivals: list[tuple[int, int, Errand]] = []
@@ -61,16 +66,24 @@ class Crew:
         self.due: str | None = None
         # The latest folder with the operator key, and the latest with the scenario.
         self.with_key = self.with_scenario = FLEET
+        # The commands of two operators who work at once. Each stays until its change is in force.
+        self.contest: list[asyncio.Task[None]] = []
+        # From a flood until all relays have the vote again.
+        self.is_mending_flood = False
+
+    @property
+    def is_done(self) -> bool:
+        return not (self.open or self.contest or self.is_mending_flood)
 
     async def step(self) -> None:
         await self.attend()
         draw = self.site.draw("crew")
-        if self.site.epoch < self.held_for or len(self.open) > 1:
+        if self.is_held or len(self.open) > 1:
             return
         if self.due and self.is_idle(self.due):
             kind, self.due = self.due, None
             await self.change(kind, draw)
-        elif self.due or draw.random() < 0.04:
+        elif self.due or draw.random() < 0.06:
             self.due = self.due or draw.choice(ALONE)
         elif draw.random() < 0.22:
             kinds = draw.choices(BY_FLEET, k=draw.choice((1, 1, 2)))
@@ -80,6 +93,10 @@ class Crew:
             draws = [self.site.draw(f"change {it}") for it in range(len(kinds))]
             await asyncio.gather(*map(self.change, kinds, draws))
 
+    @property
+    def is_held(self) -> bool:
+        return bool(self.site.epoch < self.held_for or self.contest or self.is_mending_flood)
+
     def is_idle(self, kind: str) -> bool:
         """Whether no other change is under way. A visit to every station needs them all sound."""
         site = self.site
@@ -87,19 +104,31 @@ class Crew:
         can_visit = not any(
             it.fault in ("pause", "sleep", "full-disk", "image") for it in site.machines
         )
-        new = (it for _, machines in self.epochs.values() for it in machines)
-        can_visit &= all(it.has_clients for it in new)
+        if kind == "rivals":
+            is_over &= not site.cuts
+        if kind == "flood":
+            relays = (
+                it for it in site.machines if not it.is_rover and it is site.holders.get(it.id)
+            )
+            is_over &= site.at == site.next_run and not any(self.new_hardware())
+            is_over &= all(not it.fault and it.last_commit == site.last_played for it in relays)
+            is_over &= not site.cuts
         return not self.open and is_over and (kind != "by-hand" or can_visit)
 
+    def new_hardware(self) -> list[Machine]:
+        """What has a folder, and has yet to take its id over."""
+        return [it for _, machines in self.epochs.values() for it in machines if not it.has_clients]
+
     def later(
-        self, change: Line, at: float, errand: Callable[[], Awaitable[None]], is_final: bool = False
+        self, change: Line, at: float, errand: Callable[[], Awaitable[None]], is_wary: bool = False
     ) -> None:
+        """A wary crew also waits until the change has won, and is in force."""
+
         async def unless_dropped() -> None:
             contested = (self.epochs.get(epoch) for it in self.rivals for epoch in it[:2])
             epochs = (epoch for epoch, it in self.epochs.items() if it[0] is change)
-            # No hardware is taken away until its change has won, and is in force.
             is_open = any(it and it[0] is change for it in contested)
-            if is_final and (is_open or any(it > self.site.begun for it in epochs)):
+            if is_wary and (is_open or any(it > self.site.begun for it in epochs)):
                 self.site.later(self.site.at + 0.01, unless_dropped)
             elif change["change"] not in self.dropped:
                 await errand()
@@ -108,8 +137,7 @@ class Crew:
 
     def is_free(self, station: int) -> bool:
         is_named = any(station in (it.change["station"], it.via.id) for it in self.open)
-        new = (it for _, machines in self.epochs.values() for it in machines)
-        is_named |= any(it.id == station and not it.has_clients for it in new)
+        is_named |= any(it.id == station for it in self.new_hardware())
         return self.busy_until.get(station, 0) <= self.site.at and not is_named
 
     def via(self, draw: random.Random) -> Machine | None:
@@ -135,7 +163,7 @@ class Crew:
             return
         takes_relay = kind not in ("retire", "distant") and draw.random() < 0.25
         free = [it for it in site.holders.values() if self.is_free(it.id) and it in site.machines]
-        free = [it for it in free if it.is_rover != takes_relay and it.id not in site.keep_logs]
+        free = [it for it in free if it.is_rover != takes_relay]
         gone = [it for it in free if it.id in site.retired]
         leaving = sum(it.change["kind"] in ("stolen", "retire") for it in self.open)
         present = [
@@ -157,10 +185,7 @@ class Crew:
                 no_wait = ["--no-wait"] if kind == "stolen" else []
                 await start(kind, station, [kind, FLEET, f"id:{station}", *no_wait])
             case "old-copy" if present:
-                station, copy = draw.choice(present), Path(f"safe/{self.changes}/fleet")
-                shutil.copytree(
-                    self.with_key, copy, ignore=shutil.ignore_patterns("epoch-*", "given.json")
-                )
+                station, copy = draw.choice(present), self.copy_of_folder()
                 words: list[object] = ["stolen", copy, f"id:{station}", "--no-wait"]
                 await start("stolen", station, words, is_by_copy=True)
             case "rename" if free:
@@ -176,13 +201,98 @@ class Crew:
             case "algorithm" if '"min"' not in self.settings():
                 await start(kind, None, ["apply", FLEET, self.edited('"max"', '"max", "min"')])
             case "rest":
-                rest = 1 if site.rest > 1 else 2
+                rest = 1 if site.rest > 1 else draw.choice((2, 2, 3))
                 scenario = self.edited(r"period_s = \d+", f"period_s = {rest * PERIOD_S}")
                 await start(kind, None, ["apply", FLEET, scenario], rest=rest)
             case "distant":
                 await self.plan_ahead(draw.choice((None, *present[:1])), via, draw)
             case "by-hand":
                 await self.go_by_hand(via, draw)
+            case "rivals" if (other := self.via(draw)) and len(present) > 2:
+                self.compete([via, other], [it for it in present if it != other.id], draw)
+            case "flood" if site.is_fenced and site.rest == 1:
+                await self.flood(draw)
+
+    def copy_of_folder(self) -> Path:
+        copy, left_out = Path(f"safe/{self.changes}/fleet"), ("epoch-*", "given.json")
+        shutil.copytree(self.with_key, copy, ignore=shutil.ignore_patterns(*left_out))
+        return copy
+
+    def compete(self, vias: list[Machine], stations: list[int], draw: random.Random) -> None:
+        """Two operators, each with a folder of their own, sign at once. Both changes must take force."""
+
+        async def run(change: Line, words: list[object], via: Machine) -> None:
+            line = ["fleet", *words, "--via", via.station.folder, "--json"]
+            code, out, errors = await site.command(*line, hear=lambda _: None)
+            if spare := re.search(r"say (--joined) (\d+)", errors):
+                return await run(change, [*words, *spare.groups()], via)
+            text = " ".join(map(str, line))
+            site.note("command", change=change["change"], line=text, code=code, errors=errors)
+            via.is_attended = False
+            if code == 0:
+                return await self.carry_out(change, json.loads(out.splitlines()[-1]))
+            site.note("unchanged", **change, errors=errors)
+            # Any later change would carry a theft that is listed, so the crew sees that through.
+            while "is listed as stolen" in errors:
+                await site.stepped.wait()
+                if other := self.via(site.draw(f"again {change['change']}")):
+                    other.is_attended = True
+                    return await run(change | {"via": other.name, "since": site.at}, words, other)
+
+        site, folders = self.site, (FLEET, self.copy_of_folder())
+        kinds = draw.sample(("stolen", "season", "replace"), 2)
+        for kind, folder, via, named in zip(kinds, folders, vias, draw.sample(stations, 2)):
+            station, via.is_attended = None if kind == "season" else named, True
+            change = self.begin(kind, station, via, is_by_copy=folder != FLEET, is_rival=True)
+            words = [kind, folder, *[f"id:{station}"] * (kind != "season")]
+            words += ["--wait"] * (kind != "stolen")
+            self.contest.append(asyncio.create_task(run(change, words, via)))
+
+    async def flood(self, draw: random.Random) -> None:
+        """Most relays go off, and the rest are given the vote. The others then come back as the manual says."""
+        site, ground = self.site, ground_of(self.with_scenario)
+        places = {int(key): at for key, at in (ground["guard"] | ground["listener"]).items()}
+        nearest = sorted(places, key=lambda it: math.dist(places[it], (FLOOR_M / 2, 0)))
+        relays = [site.holders[it] for it in nearest]
+        left, lost = relays[: quorum_of(len(relays)) - 1], relays[quorum_of(len(relays)) - 1 :]
+        site.is_flooded = self.is_mending_flood = True
+        for relay in lost:
+            await site.switch_off(relay)
+
+        async def force() -> None:
+            if any(it.fault for it in left):
+                return site.later(site.at + 0.01, force)
+            change = self.begin(
+                "force", None, via := draw.choice(left), voters=[it.id for it in left]
+            )
+            words = ["fleet", "force", FLEET, "--via", via.station.folder]
+            await site.await_radios()
+            told, errors = await self.command(change, words, draw)
+            if not told:
+                site.note("unchanged", **change, errors=errors)
+                return site.later(site.at + 1, force)
+            await self.carry_out(change, told)
+            self.later(change, told["first_run"] + 1, partial(come_back, told), is_wary=True)
+
+        async def come_back(told: Line) -> None:
+            if site.epoch < told["epoch"]:
+                return site.later(site.at + 0.01, partial(come_back, told))
+            site.is_flooded, announcement = False, Path(told["out"], "announcement")
+            for relay in lost:
+                words = ["rekey", relay.station.folder, "--from", announcement, "--catch-up"]
+                code, _, errors = await site.command(*words)
+                assert code == 0, errors
+                await site.switch_on(relay)
+                await site.hand_over(relay)
+            site.later(site.at + 2, give_votes_back)
+
+        async def give_votes_back() -> None:
+            if via := self.via(draw):
+                await self.start("voters", None, ["voters", FLEET, "--all"], via, draw, voters=None)
+            if self.is_mending_flood and not self.open:
+                site.later(site.at + 0.01, give_votes_back)
+
+        site.later(site.at + draw.choice((1, 2)), force)
 
     def settings(self) -> str:
         return (self.with_scenario / "scenario/scenario.toml").read_text()
@@ -197,7 +307,7 @@ class Crew:
         """Gives new hardware to those of these ids that are retired, so that clients can ask it."""
         for station in sorted(stations & self.site.retired):
             draw = self.site.draw(f"bring back {station}")
-            is_due = self.is_free(station) and self.site.epoch >= self.held_for
+            is_due = self.is_free(station) and not self.is_held
             if is_due and (via := self.via(draw)):
                 await self.start("replace", station, ["replace", FLEET, f"id:{station}"], via, draw)
 
@@ -238,7 +348,7 @@ class Crew:
             errand.has_waited |= bool(errand.awaited)
             # Any later change would carry a theft that is listed, so the crew sees that through.
             is_owed = "is listed as stolen" in errors or errand.has_waited and "is silent" in errors
-            if told or not (errand.awaited or is_owed):
+            if told or not (errand.awaited or is_owed or change["kind"] == "voters"):
                 self.open.remove(errand)
 
         errand.awaited, errand.change["since"] = None, self.site.at
@@ -260,6 +370,11 @@ class Crew:
     async def attend(self) -> None:
         """Lets each waiting command go on, if it can. One that has failed is repeated via another station."""
         await self.settle_rivals()
+        if self.contest:
+            # These commands wait for runs, so the clock is held only long enough for them to look.
+            done, waiting = await asyncio.wait(self.contest, timeout=LOOK_S)
+            await asyncio.gather(*done)
+            self.contest = list(waiting)
         for errand in list(self.open):
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)
@@ -341,7 +456,9 @@ class Crew:
         site, change = self.site, self.begin("by-hand", None, via)
         told, out = await self.provision(change, ["--first-run", site.next_run + 2], via, draw)
         if told:
-            for machine in site.machines:
+            # New hardware may still be in its crate.
+            latest = site.holders | {it.id: it for it in self.new_hardware()}
+            for machine in (it for it in latest.values() if not it.is_gone_for_good):
                 if (own := out / f"station-{machine.id}").exists():
                     taken, errors = await self.command(
                         change, ["rekey", machine.station.folder, "--from", own], draw
@@ -351,6 +468,19 @@ class Crew:
             await self.carry_out(change, told)
             # An image from before has the old operator key.
             self.with_key, site.fence_from = out, told["first_run"] + 1
+            if site.has_reports:
+                site.later(told["first_run"], partial(self.give_camp_key, out))
+
+    async def give_camp_key(self, made: Path) -> None:
+        shutil.copy(made / CAMP_KEY, CAMP_KEY)
+        for machine in (it for it in (*self.site.rovers(), *self.new_hardware()) if it.gateway):
+            shutil.copy(CAMP_KEY, machine.station.folder.parent)
+            if machine.gateway and machine.gateway.process:
+                about = {"machine": machine.name, "station": machine.id}
+                began = self.site.note("fault", target="gateway", kind="kill", **about)
+                await machine.gateway.kill()
+                machine.gateway.start()
+                self.site.note("healed", since=began["t"])
 
     async def carry_out(self, change: Line, told: Line, errand: Errand | None = None) -> None:
         site, first_run, station = self.site, told["first_run"], change["station"]
@@ -360,6 +490,9 @@ class Crew:
                 if errand and (str(epoch) == number or str(rival["change"]) == folder):
                     self.rivals.append((epoch, told["epoch"], errand))
         new = [await site.unpack(Path(it)) for it in told.get("folders", [])]
+        has_ground = (
+            told["out"] and Path(told["out"], "scenario").exists() and not change.get("is_by_copy")
+        )
         site.note(
             "changed",
             **change,
@@ -367,26 +500,39 @@ class Crew:
             first_run=first_run,
             hardware={it.name: it.is_rover for it in new},
             crew=told.get("crew"),
+            ground=ground_of(Path(told["out"])) if has_ground else None,
         )
-        # A move that has nothing left to do names the epoch that made it.
-        if told["epoch"] < self.last_epoch and told["epoch"] in self.epochs:
-            return
-        self.epochs.setdefault(told["epoch"], (change, new))
-        self.last_first_run, self.last_epoch = first_run, told["epoch"]
-        if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest"):
-            self.held_for = told["epoch"]
-        if not change.get("is_by_copy") and Path(told["out"], "scenario").exists():
-            self.with_scenario = Path(told["out"])
-        if "rest" in change:
-            site.rests[told["epoch"]] = change["rest"]
-        if change["kind"] in ("stolen", "retire") and not new:
+        if change["kind"] in ("stolen", "retire") and site.holders[station].is_rover:
             # It stays on, as in a thief's hands.
             site.retired.add(station)
             self.busy_until[station] = first_run + 2
+        # A command that has nothing left to do names the epoch that did it.
+        if not told["out"] or told["epoch"] < self.last_epoch and told["epoch"] in self.epochs:
+            return
+        self.epochs.setdefault(told["epoch"], (change, new))
+        self.last_first_run = max(first_run, self.last_first_run * change.get("is_rival", False))
+        self.last_epoch = max(told["epoch"], self.last_epoch * change.get("is_rival", False))
+        if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest", "voters"):
+            self.held_for = told["epoch"]
+        self.is_mending_flood &= change["kind"] != "voters"
+        if has_ground:
+            self.with_scenario = Path(told["out"])
+        if "rest" in change:
+            site.rests[told["epoch"]] = change["rest"]
         for machine in new:
             lead, lag = draw.choice((3, 1, 0, 0, -1)), draw.choice((0, 0, 1, 2))
+            # The old hardware goes at once, or with the run that was named, or once that has committed.
+            haste = (
+                draw.choice(("at once", "as told", "wary")) if site.can_spare_hardware() else "wary"
+            )
+            if not (old := site.holders.get(machine.id)):
+                haste = "wary"
+            if haste == "at once" and change["kind"] == "replace" and old:
+                self.later(change, site.at, partial(self.take_away, old))
             self.later(change, first_run - lead, partial(site.switch_on, machine))
-            self.later(change, first_run + max(lag, -lead), partial(site.hand_over, machine), True)
+            at, hand_over = first_run + max(lag, -lead), partial(site.hand_over, machine)
+            self.later(change, at, hand_over, is_wary=haste == "wary")
+            self.replaced[machine] = old, machine.id in site.retired
             self.busy_until[machine.id] = first_run + 3
         if (announcement := Path(told["out"], "announcement")).exists():
             self.later(
@@ -398,7 +544,7 @@ class Crew:
             for freed in (it for it in roster["retired"] if it in site.holders):
                 if not site.holders[freed].is_rover:
                     self.busy_until[freed] = float("inf")
-                    self.later(change, first_run + 3, partial(self.collect, freed), True)
+                    self.later(change, first_run + 3, partial(self.collect, freed), is_wary=True)
 
     async def settle_rivals(self) -> None:
         """A change that was to go ahead of another may lose to it instead, and is then made again."""
@@ -411,12 +557,32 @@ class Crew:
                 site.note("dropped-change", of=change["change"], has_lost=has_lost)
                 self.dropped.add(change["change"])
                 self.last_epoch = site.epoch if has_lost else self.last_epoch
-                for machine in (it for it in new if it in site.machines):
-                    await site.switch_off(machine)
+                for machine in new:
+                    await self.take_back(machine)
                 if change["kind"] in ("stolen", "retire"):
                     site.retired.discard(change["station"])
                 if has_lost and (via := self.via(draw := site.draw(f"lost {second}"))):
                     await self.start(change["kind"], change["station"], errand.words, via, draw)
+
+    async def take_away(self, machine: Machine) -> None:
+        if machine in self.site.machines:
+            await self.site.switch_off(machine)
+
+    async def take_back(self, new: Machine) -> None:
+        """Its folder opens nothing, so the old hardware goes back to its place."""
+        site, (old, was_retired) = self.site, self.replaced[new]
+
+        async def put_back() -> None:
+            assert old
+            if old.fault:
+                return site.later(site.at + 0.01, put_back)
+            await site.switch_on(old)
+            await site.hand_over(old)
+            site.retired |= {old.id} if was_retired else set()
+
+        await self.take_away(new)
+        if old and old not in site.machines and not old.is_gone_for_good:
+            await put_back()
 
     async def catch_up(self, change: Line, epoch: int, announcement: Path) -> None:
         """Once the fleet is in an epoch, carries that to a station that may have missed it."""

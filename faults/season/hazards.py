@@ -8,7 +8,7 @@ import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from ..host import OWN_LOG, STORE
+from ..host import KEY_LIST, LOG_TRACE, OWN_LOG, STORE
 from .record import LOG_LOSSES, STORE_LOSSES
 from .requests import Requests
 from .site import CARELESS, Machine, Site, notes_of
@@ -18,6 +18,8 @@ OF_FENCES = ("kill", "pause", "full-disk", "wipe", "restore", "wipe-all")
 OF_RELAYS = ("kill", "pause", "cut", "full-disk", "wipe", "restore", *LOG_LOSSES)
 OF_ROVERS = (*OF_RELAYS[:6], "kill", "sleep", "power-down", *LOG_LOSSES)
 OF_GATEWAYS = ("kill", "kill", "pause", "cut", "full-disk", "restore", "wipe")
+# What a station writes beside its store.
+BESIDE_THE_STORE = (OWN_LOG, KEY_LIST, LOG_TRACE, "identity/mark", "identity/records")
 # The promises allow one of so few voters to lose both files between two commits.
 COMMITS_BETWEEN_LOSSES = 2
 
@@ -25,7 +27,6 @@ COMMITS_BETWEEN_LOSSES = 2
 class Hazards:
     def __init__(self, site: Site, requests: Requests, spared: list[str]) -> None:
         self.site, self.requests, self.spared = site, requests, spared
-        self.cuts: list[list[int]] = []
         # For rovers and for relays, when one last came back with no log.
         self.last_loss = {True: 0.0, False: 0.0}
         # How each rover that is off between runs sleeps, and until when.
@@ -44,7 +45,10 @@ class Hazards:
             ("socket", 0.015, self.strike_socket),
             ("broker", 0.02, self.strike_broker),
             ("fleet", 0.025, self.strike_fleet),
+            ("for-good", 0.008, self.lose_rover),
         ):
+            if site.is_flooded and target in ("relay", "fence", "fleet"):
+                continue
             if (draw := site.draw(target)).random() < share and target not in self.spared:
                 await strike(draw, site.at + draw.choice((0, 0, 0.1, 0.1, 1, 2, 4)))
 
@@ -75,7 +79,7 @@ class Hazards:
         if kind in LOG_LOSSES:
             last_commit = max(it.last_commit for it in site.machines)
             is_due = last_commit >= self.last_loss[machine.is_rover] + COMMITS_BETWEEN_LOSSES
-            if not is_due or machine.carries_until >= site.at or machine.id in site.keep_logs:
+            if not is_due or machine.carries_until >= site.at:
                 return "wipe"
             self.last_loss[machine.is_rover] = until
         return kind
@@ -94,8 +98,21 @@ class Hazards:
         relays, kind = [it for it in self.site.machines if not it.is_rover], draw.choice(OF_FENCES)
         for relay in relays[:1]:
             kind = self.bearable(relay, kind, until)
-        for relay in relays:
+        # All of them, or about three in four.
+        share = draw.choice((1, 1, 0.75))
+        for relay in (it for it in relays if draw.random() < share):
             await self.strike_station(relay, kind, min(until, self.site.at + 1))
+
+    async def lose_rover(self, draw: random.Random, _until: float) -> None:
+        """One rover stays off to the end, and nobody retires it."""
+        site = self.site
+        rovers = [it for it in site.rovers() if it in site.machines and not it.gateway]
+        machine = draw.choice(rovers)
+        is_first = not any(it.is_gone_for_good for it in site.holders.values())
+        is_needed = machine.carries_until >= site.at or machine.is_attended
+        if is_first and not is_needed and site.can_spare_hardware():
+            machine.is_gone_for_good = True
+            await site.switch_off(machine)
 
     async def change_shift(self, draw: random.Random, _until: float) -> None:
         """All rovers go off for some runs, or all but a few."""
@@ -107,6 +124,8 @@ class Hazards:
 
     async def strike_fleet(self, draw: random.Random, until: float) -> None:
         site, kind = self.site, draw.choice(("kill", "restore", "cut"))
+        if kind == "cut" and any(it.is_attended for it in site.machines):
+            return
         if kind == "cut":
             side = draw.sample(sorted(site.holders), len(site.holders) // 2)
             await self.play(self.cut(side), until, "fleet", kind, stations=side)
@@ -115,16 +134,25 @@ class Hazards:
                 await self.strike_station(machine, kind, site.at)
 
     async def strike_station(self, machine: Machine, kind: str, until: float) -> None:
-        if not machine.fault and machine in self.site.machines:
-            if kind in ("restore", "image") and not backup_of(machine.station.folder).exists():
+        site = self.site
+        if not machine.fault and not machine.is_attended and machine in site.machines:
+            draw = site.draw(f"backup {machine.name}")
+            backup = draw.choice(("first", "last", "last"))
+            if kind in ("restore", "image") and not machine.backups:
                 kind = "kill"
             # Once all have followed a move, no announcement describes it any more.
-            if kind == "image" and machine.backed_up_at < self.site.fence_from:
-                kind = "restore"
-            fault = self.station_fault(machine, kind)
-            await self.play(fault, until, "station", kind, machine=machine.name, station=machine.id)
+            if kind == "image" and machine.backups[backup] < site.fence_from:
+                backup = "last"
+                kind = "restore" if machine.backups[backup] < site.fence_from else kind
+            # The manual has the crew say that it has put an image back, and half of them forget.
+            is_declared = kind == "image" and draw.random() < 0.5
+            fault = self.station_fault(machine, kind, backup, is_declared)
+            about = {"machine": machine.name, "station": machine.id}
+            await self.play(fault, until, "station", kind, **about, is_declared=is_declared)
 
-    async def station_fault(self, machine: Machine, kind: str) -> Fault:
+    async def station_fault(
+        self, machine: Machine, kind: str, backup: str, is_declared: bool
+    ) -> Fault:
         station, machine.fault = machine.station, kind
         if kind in STORE_LOSSES:
             machine.last_commit = -1
@@ -148,37 +176,42 @@ class Hazards:
         else:
             await station.kill()
             yield
-            self.swap_disk(machine, kind)
+            self.swap_disk(machine, kind, backup)
+            if is_declared:
+                code, _, errors = await self.site.command("bind", station.folder, "--restored")
+                assert code == 0, errors
             if machine in self.site.machines:
                 station.start()
         machine.fault = None
 
-    def swap_disk(self, machine: Machine, kind: str) -> None:
+    def swap_disk(self, machine: Machine, kind: str, backup: str) -> None:
         folder = machine.station.folder
         match kind:
-            case "wipe" | "wipe-all":
+            case "wipe" | "wipe-all" | "wipe-disk":
                 shutil.rmtree(folder / "state", ignore_errors=True)
-                if kind == "wipe-all":
-                    (folder / OWN_LOG).unlink(missing_ok=True)
+                for name in {"wipe-all": (OWN_LOG,), "wipe-disk": BESIDE_THE_STORE}.get(kind, ()):
+                    shutil.rmtree(folder / name, ignore_errors=True)
+                    (folder / name).unlink(missing_ok=True)
             case "restore":
                 (folder / "state").mkdir(0o700, exist_ok=True)
-                shutil.copy(backup_of(folder) / STORE, folder / STORE)
+                shutil.copy(backup_of(folder) / backup / STORE, folder / STORE)
             case "image":
-                copy_folder(backup_of(folder), folder)
+                copy_folder(backup_of(folder) / backup, folder)
             case "backup" | "kill" if (folder / STORE).exists():
-                copy_folder(folder, backup_of(folder))
-                machine.backed_up_at = machine.last_commit
+                for name in ("last",) if machine.backups else ("first", "last"):
+                    copy_folder(folder, backup_of(folder) / name)
+                    machine.backups[name] = machine.last_commit
 
     async def back_up(self) -> None:
         for machine in self.site.machines:
             await self.strike_station(machine, "backup", self.site.at)
 
     async def cut(self, side: list[int]) -> Fault:
-        self.cuts.append(side)
-        self.site.channel.ask({"set-cuts": self.cuts})
+        self.site.cuts.append(side)
+        self.site.channel.ask({"set-cuts": self.site.cuts})
         yield
-        self.cuts.remove(side)
-        self.site.channel.ask({"set-cuts": self.cuts})
+        self.site.cuts.remove(side)
+        self.site.channel.ask({"set-cuts": self.site.cuts})
 
     async def strike_gateway(self, draw: random.Random, until: float) -> None:
         machine = draw.choice([it for it in self.site.holders.values() if it.gateway])
@@ -188,7 +221,7 @@ class Hazards:
             and not backup_of(machine.station.folder.with_name("gateway")).exists()
         ):
             kind = "kill"
-        if not machine.gateway_fault:
+        if not machine.gateway_fault and machine in self.site.machines:
             fault = self.gateway_fault(machine, kind)
             await self.play(fault, until, "gateway", kind, machine=machine.name, station=machine.id)
 
@@ -217,7 +250,7 @@ class Hazards:
                 shutil.rmtree(state, ignore_errors=True)
             elif state.exists():
                 copy_folder(state, backup_of(state))
-            if machine in self.site.machines:
+            if machine in self.site.machines and machine.has_clients:
                 gateway.start()
         machine.gateway_fault = None
 

@@ -14,9 +14,10 @@ from .hazards import Hazards
 from .judge import UNFINISHED, judge
 from .load import Load
 from .readers import Readers
-from .record import BURST_FIELD, Record
+from .record import BURST_FIELD, TOTAL_FIELD, Record
 from .requests import Requests
-from .site import ROVERS, Site
+from .site import CAMP_KEY, ROVERS, Site, ground_of
+from .writer import Writer
 
 # Periods of ten minutes from the start of GPS time to 2027.
 GPS_RUN = 2_471_000
@@ -66,10 +67,15 @@ async def provision(site: Site) -> None:
         "generate", "canyon", *shape, *["--no-ground"] * (not site.is_fenced), "--out", "scenario"
     )
     settings = Path("scenario/scenario.toml")
-    algorithms = f'"census", "orders", "max", "top:1:{BURST_FIELD}"'
-    settings.write_text(settings.read_text().replace('"census"', algorithms))
+    algorithms = f'"census", "orders", "max", "top:1:{BURST_FIELD}", "mean:{TOTAL_FIELD}"'
+    reports = "[class]" + "\nreports = 128" * site.has_reports
+    text = settings.read_text().replace('"census"', algorithms)
+    settings.write_text(text.replace("[class]", reports))
     unfenced = ["--unfenced"] * (not site.is_fenced)
     await run("provision", "scenario", "--out", FLEET, "--first-run", site.first_run, *unfenced)
+    site.note("ground", **ground_of(FLEET))
+    if site.has_reports:
+        shutil.copy(FLEET / CAMP_KEY, CAMP_KEY)
 
 
 class Season:
@@ -77,6 +83,7 @@ class Season:
         self.site, self.requests = site, requests
         self.readers, self.crew = Readers(site), Crew(site)
         self.load, self.hazards = Load(site, requests), Hazards(site, requests, spared)
+        self.writers = [Writer(site, requests, it) for it in (*site.camps, 3, 4)]
 
     async def end_run(self) -> None:
         await self.site.play_to(self.site.at // 1 + 1)
@@ -92,6 +99,8 @@ class Season:
         await self.crew.step()
         await self.hazards.put_to_sleep()
         await self.load.step()
+        for writer in self.writers:
+            writer.step()
         # Faults find requests at every stage.
         await asyncio.sleep(self.site.draw("lull").random() / 8)
         await self.hazards.step()
@@ -115,14 +124,17 @@ class Season:
         for run in range(MOST_CALM_RUNS):
             await self.do_errands()
             await self.crew.attend()
-            left = [it for it in requests.all.values() if not it.is_over]
-            await self.crew.bring_back(
-                {it.station for it in left} | {it.body.get("to", -1) for it in left}
-            )
+            gone = {it.id for it in site.holders.values() if it.is_gone_for_good}
+            left = [it for it in requests.all.values() if not it.is_over and not it.parties & gone]
+            camps = {site.camps[0] for it in left if it.kind == "record"}
+            await self.crew.bring_back(camps.union(*(it.parties for it in left)))
             await asyncio.sleep(min(SLOWEST_PACE_S, (run / 12) ** 3))
             await self.end_run()
+            while site.last_run != site.last_played:
+                await self.do_errands()
+                await self.end_run()
             is_quiet = not left and not site.errands and site.at > self.crew.last_first_run + 2
-            is_quiet = is_quiet and not self.crew.open and site.last_run == site.last_played
+            is_quiet = is_quiet and self.crew.is_done
             if is_quiet or run == MOST_CALM_RUNS - 1:
                 site.note("closing")
                 await self.readers.read_last()

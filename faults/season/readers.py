@@ -1,6 +1,7 @@
 """Records what the stations tell of runs, rows and themselves."""
 
 import asyncio
+import csv
 import json
 from pathlib import Path
 
@@ -55,7 +56,12 @@ class Readers:
             site.note("report", **reports[run] | about)
         if machine.last_commit == last and "rows" in (rows := await station.insist("/v1/rows")):
             site.note("rows", **about, **rows)
-            site.season_from = rows["season_from"] or site.first_run
+            commit = (await station.insist("/v1/status"))["last_commit"]
+            if commit and commit["run"] == rows["run"]:
+                site.season_from, site.season = (
+                    rows["season_from"] or site.first_run,
+                    commit["season"],
+                )
 
     async def read_last(self) -> None:
         site = self.site
@@ -68,6 +74,12 @@ class Readers:
                 _, out, errors = await site.command(listing, folder, "--json")
                 assert out, errors
                 site.note(listing, **about, items=json.loads(out))
+            if site.has_reports and machine.gateway and machine in site.rovers():
+                words = "export", folder.with_name("gateway"), "--by", "record"
+                _, out, errors = await site.command(*words)
+                site.note(
+                    "history", **about, items=list(csv.DictReader(out.splitlines())), errors=errors
+                )
 
 
 def open_to_others(path: Path) -> list[str]:

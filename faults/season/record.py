@@ -1,10 +1,12 @@
 """A season's record: what clients and the operator sent and were told, and the faults."""
 
+import json
+import lzma
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 from .. import log
@@ -12,15 +14,25 @@ from ..log import Line
 from ..verdict import Decision
 
 FINAL = ("counted", "unknown", "refused", "delivered", "expired", "withdrawn")
-BY_BROKER = ("mqtt", "python-mqtt")
-# A rover loses both copies of its log, or its whole folder is put back.
-LOG_LOSSES = ("wipe-all", "image")
+# Base camp's own messages. `bare-mqtt` never has a date.
+BY_CAMP = ("mqtt", "bare-mqtt")
+BY_BROKER = (*BY_CAMP, "python-mqtt")
+# A station keeps nothing but its keys, or its whole folder is put back.
+DISK_LOSSES = ("wipe-disk", "image")
+# `wipe-all` takes both copies of the log, and leaves the list of keys and the mark.
+LOG_LOSSES = ("wipe-all", *DISK_LOSSES)
 STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
+# One program writes this tally, by running totals and corrections.
+TOTAL_FIELD = "total_tally"
 
 
-@dataclass
+# For answers that the judges need again and again.
+remembered = lru_cache(4096)
+
+
+@dataclass(eq=False)
 class Record:
     """Each line has `at`, the last time in runs at which the clock was held before it."""
 
@@ -28,6 +40,8 @@ class Record:
 
     @staticmethod
     def read(folder: Path) -> "Record":
+        if folder.suffix == ".xz":
+            return Record(list(map(json.loads, lzma.decompress(folder.read_bytes()).splitlines())))
         if not (lines := log.read(folder / "record.jsonl")):
             raise SystemExit(f"{folder} has no record of a season")
         return Record(lines)
@@ -54,9 +68,17 @@ class Record:
         began = self.of_type["closing"][-1]["t"]
         return grouped([it for it in self.lines if it["t"] >= began], "type")
 
+    @remembered
     def finals(self, key: str) -> list[Line]:
         answers = self.answers[key]
         return [it for it in answers if it["fate"] in FINAL and it.get("error") != "shut-out"]
+
+    def is_refused(self, key: str) -> bool:
+        """`undated` says nothing of an earlier sending."""
+        finals = self.finals(key)
+        return bool(finals) and all(
+            it["fate"] == "refused" and it["error"] != "undated" for it in finals
+        )
 
     def tellings(self) -> Iterator[tuple[Line, Decision]]:
         """Each report that has a result, from a station or from the broker."""
@@ -69,12 +91,19 @@ class Record:
     def decisions(self) -> dict[int, Decision]:
         return dict(sorted({report["run"]: it for report, it in self.tellings()}.items()))
 
+    @remembered
+    def epoch_in(self, run: int) -> int:
+        """A run with no commit is of the next epoch if the last commit has begun that."""
+        later = min((its for it, its in self.epochs.items() if it >= run), default=math.inf)
+        changes = (it for it in self.changes if it["first_run"] <= run and it["epoch"] <= later)
+        return max((it["epoch"] for it in changes), default=0)
+
+    @remembered
     def rests_in(self, run: int) -> bool:
-        """Whether the fleet leaves that run out, or a change of its rest may have begun by then."""
-        changes = [it for it in self.changes if "rest" in it and it["first_run"] <= run]
-        rests = [it["rest"] for it in changes if run < it["began"]]
-        rests += [it["rest"] for it in changes if run >= it["began"]][-1:]
-        return any(run % it for it in rests)
+        rests = (
+            it["rest"] for it in self.changes if "rest" in it and it["epoch"] <= self.epoch_in(run)
+        )
+        return bool(run % [1, *rests][-1])
 
     @cached_property
     def commits(self) -> dict[int, set[str]]:
@@ -117,20 +146,10 @@ class Record:
             runs = (run for run, it in self.epochs.items() if it >= change["epoch"])
             return min((it for it in runs if it >= change["first_run"]), default=math.inf)
 
-        def decided(change: Line) -> float:
-            """The deadline of the last commit before it."""
-            return max(
-                (run + 1 for run, it in self.epochs.items() if it < change["epoch"]), default=0
-            )
-
         kept = (it for it in told if it["change"] not in dropped)
-        return [it | {"began": began(it), "decided": decided(it)} for it in kept]
+        return [it | {"began": began(it)} for it in kept]
 
-    @cached_property
-    def epochs_held(self) -> dict[tuple[str | None, float], int]:
-        """By machine and deadline."""
-        return {(it["machine"], it["at"]): it["epoch"] for it in self.of_type["status"]}
-
+    @remembered
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""
         roster = {it: f"{it}@0" for it in range(self.settings["rovers"])}
@@ -147,7 +166,39 @@ class Record:
     @cached_property
     def faults(self) -> list[Line]:
         ends = {it["since"]: it["at"] for it in self.of_type["healed"]}
-        return [it | {"until": ends.get(it["t"], math.inf)} for it in self.of_type["fault"]]
+        faults = [it | {"until": ends.get(it["t"], math.inf)} for it in self.of_type["fault"]]
+        return faults + [it for it in self.removals if it["at"] < it["until"]]
+
+    @cached_property
+    def removals(self) -> list[Line]:
+        """The times from when hardware was taken away until its id had some again."""
+
+        def until(off: Line) -> float:
+            own = (it for it in self.of_type["holder"] if it["station"] == off["station"])
+            return float(next((it["at"] for it in own if it["t"] > off["t"]), math.inf))
+
+        offs = (it for it in self.of_type["off"] if it["is_holder"])
+        return [it | {"target": "station", "kind": "off", "until": until(it)} for it in offs]
+
+    @cached_property
+    def off_for_good(self) -> set[int]:
+        return {it["station"] for it in self.removals if it["until"] == math.inf}
+
+    @cached_property
+    def seasons(self) -> dict[int, int]:
+        """The season of each run that a status has named as its last commit."""
+        commits = (it["last_commit"] for it in self.of_type["status"])
+        return {it["run"]: it["season"] for it in commits if it}
+
+    def seasons_due_by(self, at: float) -> int:
+        """How many seasons may have been closed by then. The run before a change commits it."""
+        return sum(it["kind"] == "season" and it["first_run"] - 1 <= at for it in self.changes)
+
+    @remembered
+    def ground(self, epoch: float) -> Line:
+        """The places of the rovers and the relays in that epoch."""
+        changes = (it for it in self.changes if it["epoch"] <= epoch and it["ground"])
+        return dict([self.of_type["ground"][0], *(it["ground"] for it in changes)][-1])
 
     def faults_of(self, target: str, station: int | None, since: float, until: float) -> list[Line]:
         """Those that touched that time, at one station or at any."""
@@ -160,12 +211,28 @@ class Record:
             it for it in self.all_gaps if it["station"] == station and touches(it, since, until)
         ]
 
+    def has_lost_store(self, station: int, since: float, until: float) -> bool:
+        faults = self.faults_of("station", station, since, until)
+        return any(it["kind"] in STORE_LOSSES for it in faults) or bool(
+            self.gaps(station, since, until)
+        )
+
+    def lost_disks(self, station: int, since: float, until: float) -> list[Line]:
+        """The gaps that also take the list of keys, and the records."""
+        return [it for it in self.gaps(station, since, until) if it["kind"] != "wipe-all"]
+
+    def may_lack_date(self, request: Line, until: float, since: float | None = None) -> bool:
+        """Whether its client sends none, or may have lost the notes that it had at the first sending, or `since`."""
+        since = request["at"] if since is None else since
+        has_lost_notes = bool(self.faults_of("notes", request["station"], since, until))
+        return request["way"] == "bare-mqtt" or has_lost_notes
+
     @cached_property
     def all_gaps(self) -> list[Line]:
         gaps = [it for it in self.faults if it["kind"] in LOG_LOSSES]
         handed_over = {it["machine"]: it["at"] for it in self.of_type["holder"]}
-        for change in (it for it in self.changes if it["kind"] == "replace"):
-            until = max(change["began"], *(handed_over[it] for it in change["hardware"]), 0)
+        for change in (it for it in self.changes if it["kind"] == "replace" and it["hardware"]):
+            until = max(change["began"], *(handed_over.get(it, 0) for it in change["hardware"]))
             gaps.append(change | {"at": change["first_run"], "until": until})
         return gaps
 

@@ -1,4 +1,4 @@
-"""Sends each input and order by one of the project's ways, and goes on until its answer is final."""
+"""Sends each request by one of the project's ways, and goes on until its answer is final."""
 
 import asyncio
 import json
@@ -10,11 +10,12 @@ import sys
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from ..log import Line
 from .camp import Camp
-from .record import BY_BROKER, FINAL
+from .record import BY_BROKER, BY_CAMP, FINAL
 from .site import BROKER, CARELESS, Machine, Site, notes_of
 
 # `command` is `submit` or `order` with --wait, and `poll` repeats them without.
@@ -24,7 +25,12 @@ PYTHON_CLIENT = Path(__file__).resolve().parents[2] / "python"
 COURIER = [sys.executable, "-P", str(Path(__file__).resolve().with_name("courier.py"))]
 # The errors of a command that are no refusal.
 TRY_AGAIN = "safe to|cannot reach|did not answer|no station is running"
+REFUSALS = {
+    "shut-out": "shuts this station out|retired or replaced",
+    "undated": "has lost keys|cannot note the key",
+}
 TOLD = ("fate", "run", "receipt", "given", "unconfirmed", "error", "message")
+TOLD_OF_TOTALS = ("tally", "revision", "season", "counted")
 
 
 @dataclass(eq=False)
@@ -41,11 +47,23 @@ class Request:
     # The latest answer, and whether the latest asking has had a final one.
     answer: Line = field(default_factory=dict)
     is_over: bool = False
+    # Whether a withdrawal has been asked for, and whether one has been taken.
+    is_recalled: bool = False
     is_withdrawn: bool = False
 
     @property
     def key(self) -> str:
         return str(self.body["key"])
+
+    @property
+    def parties(self) -> set[int]:
+        """The rovers without which it cannot end."""
+        return {it for it in (self.station, self.body.get("to")) if it is not None}
+
+    @property
+    def message(self) -> Line:
+        """A total has a key only in the record."""
+        return {it: self.body[it] for it in self.body if (it, self.kind) != ("key", "total")}
 
 
 class Requests:
@@ -57,9 +75,9 @@ class Requests:
         self.pursuits: set[asyncio.Task[None]] = set()
         self.clients: dict[Process, tuple[Request, Machine]] = {}
 
-    def send(self, station: int, kind: str, body: Line, way: str) -> Request:
+    def send(self, station: int, kind: str, body: Line, way: str, **meant: object) -> Request:
         request = self.all[body["key"]] = Request(station, kind, body, way)
-        self.site.note("request", station=station, kind=kind, way=way, **body)
+        self.site.note("request", station=station, kind=kind, way=way, **body, **meant)
         self.pursue(request)
         return request
 
@@ -74,29 +92,44 @@ class Requests:
             draw = site.draw(request.key)
             # Some come while the clock is held, and some while it goes.
             await asyncio.sleep(draw.choice((0, draw.random() / 4)))
-            if request.way == "mqtt":
+            if site.holders[request.station].is_gone_for_good:
+                pass
+            elif request.way in BY_CAMP:
                 self.publish(request)
             elif request.station not in site.retired:
                 await self.attempt(request, draw)
-            for _ in range(6 if request.way == "mqtt" else 1):
+            for _ in range(6 if request.way in BY_CAMP else 1):
                 if not request.is_over:
                     await site.stepped.wait()
             if request.way in LOCAL and request.kind == "input" and draw.random() < 0.3:
                 request.way = draw.choice(LOCAL)
 
     def publish(self, request: Request) -> None:
-        """Every sending after the first carries what that one knew."""
-        given = {"given": request.given} if request.given is not None else {}
-        first = given if request.kind == "order" else request.resend or {}
-        was_sent = self.camp.publish(request.station, request.kind, request.body | first)
-        if was_sent and request.resend is None:
-            request.resend = self.camp.dates.get(request.station, {})
+        """Every sending after the first carries what that one knew. A correction waits for a date."""
+        station, first = request.station, request.resend or {}
+        if request.kind == "order":
+            first = {"given": request.given} if request.given is not None else {}
+            first |= {"withdrawn": True} if request.is_withdrawn and first else {}
+        elif request.kind == "total" or request.way == "bare-mqtt":
+            first = {}
+        elif request.body.get("add", 0) < 0 and request.resend is None:
+            self.camp.ask_date(station, partial(self.publish_dated, request))
+            return
+        topic = "order" if request.kind == "order" else "input"
+        if self.camp.publish(station, topic, request.message | first) and request.resend is None:
+            request.resend = self.camp.dates.get(station, {})
+
+    def publish_dated(self, request: Request, resend: Line) -> None:
+        if request.resend is None:
+            request.resend = resend
+            self.site.note("dated", key=request.key)
+            self.camp.publish(request.station, "input", request.body | {"date": resend["date"]})
 
     async def attempt(self, request: Request, draw: random.Random) -> None:
         """One process of a client."""
         machine, way = self.site.holders[request.station], request.way
         receipt = None
-        if request.receipts and way in TAKE_RECEIPTS:
+        if request.kind == "input" and request.receipts and way in TAKE_RECEIPTS:
             # A client that is restored from a backup has an old receipt, or none.
             receipt = draw.choice([None, request.receipts[0], *request.receipts[-1:] * 3])
         began = self.site.note(
@@ -137,6 +170,12 @@ class Requests:
             case "python-mqtt":
                 place = f"{BROKER[0]}:{BROKER[1]}:{request.station}"
                 return [*COURIER, place, kind, json.dumps(body)]
+        if kind == "record":
+            (file := Path("records", body["key"].replace("/", "-"))).parent.mkdir(exist_ok=True)
+            if not file.exists():
+                file.write_text(body["text"])
+            body = {"record": file, "key": body["key"]}
+        body = request.message if kind == "total" else body
         body = body | ({"given": request.given} if kind == "order" else {})
         if request.way == "rust":
             return [self.rust_courier, folder, kind, json.dumps(body), *filter(None, [receipt])]
@@ -148,7 +187,13 @@ class Requests:
         patience = "--wait" if request.way == "command" else "--timeout=1"
         return [self.site.program, *words, "--json", patience]
 
-    def hear_gateway(self, answer: Line) -> None:
+    def hear_gateway(self, station: int, answer: Line) -> None:
+        if answer["kind"] == "total":
+            totals = (it for it in self.all.values() if (it.station, it.kind) == (station, "total"))
+            quoted = {"revision": 0} | answer["request"]
+            for request in (it for it in totals if it.message.items() <= quoted.items()):
+                self.hear(request, answer, "mqtt", None)
+            return
         request = self.all[answer["key"]]
         # These two ask for a repeat.
         if answer["final"] or answer.get("error") not in ("undated", "unconfirmed"):
@@ -157,7 +202,9 @@ class Requests:
             self.publish(request)
 
     def hear(self, request: Request, answer: Line, way: str, attempt: float | None) -> None:
-        told = {it: answer[it] for it in TOLD if it in answer}
+        if re.search(REFUSALS["undated"], answer.get("message", "")):
+            answer = answer | {"error": "undated"}
+        told = {it: answer[it] for it in (*TOLD, *TOLD_OF_TOTALS) if it in answer}
         if told != request.answer or way not in BY_BROKER:
             self.site.note("answer", key=request.key, way=way, attempt=attempt, **told)
         request.answer = told
@@ -175,7 +222,7 @@ class Requests:
 
     def follow_hardware(self) -> None:
         for client, (request, machine) in self.clients.items():
-            if self.site.holders[request.station] is not machine:
+            if self.site.holders[request.station] is not machine or machine.is_gone_for_good:
                 self.signal(client, signal.SIGKILL)
 
 
@@ -188,8 +235,6 @@ def answer_in(line: str) -> Line | None:
     if found := re.search(r" saved order .* --given (\d+)", line):
         return {"fate": "waiting", "given": int(found[1])}
     if re.match("error: ", line) and not re.search(TRY_AGAIN, line):
-        error = (
-            "shut-out" if re.search("shuts this station out|retired or replaced", line) else "other"
-        )
+        error = next((it for it, words in REFUSALS.items() if re.search(words, line)), "other")
         return {"fate": "refused", "error": error, "message": line.strip()}
     return None

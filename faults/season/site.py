@@ -1,10 +1,12 @@
 """The processes of a season, its clock and its record. They live in the working directory."""
 
 import asyncio
+import csv
 import json
 import math
 import os
 import random
+import shutil
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -25,10 +27,21 @@ LONGEST_WAIT_S = 300
 ROVERS = 9
 # The rover whose clients have full disks, and lose their notes.
 CARELESS = 0
+CAMP_KEY = "camp-key"
 
 
 def notes_of(station: int) -> Path:
     return Path(f"notes/{station}").absolute()
+
+
+def ground_of(made: Path) -> Line:
+    """The places in a folder that `provision` or `fleet` has made, by id."""
+    retired = json.loads((made / "roster.json").read_text())["retired"]
+    ground: Line = {"rover": {}, "guard": {}, "listener": {}}
+    for it in csv.DictReader((made / "scenario/stations.csv").read_text().splitlines()):
+        if not it.get("fence") or int(it["id"]) not in retired:
+            ground[it.get("fence") or "rover"][it["id"]] = float(it["x_m"]), float(it["y_m"])
+    return ground
 
 
 @dataclass(eq=False)
@@ -46,9 +59,13 @@ class Machine:
     is_paused: bool = False
     has_clients: bool = False
     last_commit: int = -1
-    backed_up_at: float = 0
+    # Its last commit before each of its backups, by their names.
+    backups: dict[str, int] = field(default_factory=dict)
     # Until when it may be the only one to hold a change of the fleet.
     carries_until: float = 0
+    # An operator's command goes through it, and must be able to tell how that ends.
+    is_attended: bool = False
+    is_gone_for_good: bool = False
 
     @property
     def id(self) -> int:
@@ -62,7 +79,7 @@ class Machine:
 class Site:
     def __init__(self, program: str, seed: int, first_run: int) -> None:
         self.program, self.seed, self.first_run = program, seed, first_run
-        self.is_fenced = seed % 4 != 0
+        self.is_fenced, self.has_reports = seed % 4 != 0, seed % 2 == 1
         self.log = Log(Path("record.jsonl"))
         # Where the clock was last held, in runs. The deadline of run 7 is 8.0.
         self.at = float(first_run)
@@ -75,17 +92,19 @@ class Site:
         # The rover of each request, in order.
         self.busy_rovers: list[int] = []
         self.retired: set[int] = set()
+        self.cuts: list[list[int]] = []
         self.season_from = self.fence_from = first_run
+        # The season that began with `season_from`.
+        self.season = 0
         # The epochs that have been seen to commit, and the rest that epochs have set.
         self.epochs, self.rests = {0}, {0: 1}
         # The latest that a station has changed over to.
         self.begun = 0
         # The rovers that have a gateway.
         self.camps = (1, 2) if seed % 5 > 1 else (1,)
-        # A key that every disk has lost is a new input. So where the clients' notes or the broker's
-        # messages get lost, the rover keeps its log and its hardware.
         self.is_broker_forgetful = seed % 3 == 0
-        self.keep_logs = {CARELESS, *self.camps * self.is_broker_forgetful}
+        # From the loss of most relays until the rest have the vote. Any other loss would undo runs.
+        self.is_flooded = False
         options = ["scenario", "--clock", "virtual", "--patience", str(LONGEST_WAIT_S // 10)]
         self.channel = Channel(program, Path("air"), options, Path("logs"))
         self.broker = Process("mosquitto", ["-c", "broker.conf"], Path("logs/broker.log"))
@@ -115,7 +134,13 @@ class Site:
         return random.Random(f"{self.seed} {self.at} {purpose}")
 
     def rovers(self) -> list[Machine]:
-        return [it for it in self.holders.values() if it.is_rover and it.id not in self.retired]
+        rovers = (it for it in self.holders.values() if it.is_rover and not it.is_gone_for_good)
+        return [it for it in rovers if it.id not in self.retired]
+
+    def can_spare_hardware(self) -> bool:
+        """With no fence, a second voter that stays away could leave no quorum."""
+        holders = (it for it in self.holders.values() if it.id not in self.retired)
+        return self.is_fenced or all(it in self.machines for it in holders)
 
     def start(self) -> None:
         Path("air").mkdir()
@@ -145,6 +170,8 @@ class Site:
             port = (await link([machine.uplink], BROKER[1], BROKER[0])).sockets[0].getsockname()[1]
             words = ["gateway", str(folder), "--state", str(home / "gateway")]
             words += ["--mqtt", f"{HERE}:{port}", "--listen", f"{HERE}:0"]
+            if self.has_reports:
+                words += ["--camp-key", str(shutil.copy(CAMP_KEY, home))]
             machine.gateway = Process(self.program, words, Path(f"logs/{name}-gateway.log"))
             machine.gateway.prefix = ["env", f"XDG_STATE_HOME={notes_of(machine.id)}"]
             self.processes.append(machine.gateway)
@@ -156,7 +183,8 @@ class Site:
         machine.station.start()
 
     async def switch_off(self, machine: Machine) -> None:
-        self.note("off", machine=machine.name, station=machine.id)
+        is_holder = self.holders.get(machine.id) is machine
+        self.note("off", machine=machine.name, station=machine.id, is_holder=is_holder)
         self.machines.remove(machine)
         await machine.station.kill()
         if machine.gateway:
@@ -164,12 +192,12 @@ class Site:
 
     async def hand_over(self, machine: Machine) -> None:
         """The clients of its id move to it, and the hardware that they used is taken away."""
-        if (old := self.holders.get(machine.id)) and old in self.machines:
+        if (old := self.holders.get(machine.id)) and old in self.machines and old is not machine:
             await self.switch_off(old)
         self.note("holder", machine=machine.name, station=machine.id)
         self.holders[machine.id], machine.has_clients = machine, True
         self.retired.discard(machine.id)
-        if machine.gateway:
+        if machine.gateway and not machine.gateway.process and not machine.gateway_fault:
             machine.gateway.start()
 
     def later(self, at: float, errand: Callable[[], Awaitable[None]]) -> None:

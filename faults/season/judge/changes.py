@@ -7,11 +7,12 @@ from ...log import Line
 from ...record import quorum_of
 from ...verdict import Verdict
 from ..record import Record, epoch_of, id_of
+from .presence import Presence
 
 SHUTS_OUT = ("stolen", "retire", "replace")
 
 
-def judge_changes(record: Record, verdict: Verdict) -> None:
+def judge_changes(record: Record, presence: Presence, verdict: Verdict) -> None:
     verdict.figures.update(it["kind"] for it in record.of_type["changed"])
     for run, members in record.members.items():
         decision, roster = record.decisions[run], record.roster(run)
@@ -23,16 +24,15 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
         is_due = any(last < it <= run for it in starts)
         verdict.require(began == is_due, "season", None, run, "began" if began else "did not begin")
     for change in record.changes:
-        # A command that waited has signed at some time since it was last seen to wait.
-        since = min(it["since"] for it in record.changes if it["epoch"] == change["epoch"])
-        # The repeat of a change that is in force gives its station nothing to pass on.
-        if change["since"] <= max(since, change["began"]):
-            judge_start(record, change, since, verdict)
+        # A repeat hands over the same epoch, which the first station may not have passed on.
+        tries = (it for it in record.of_type["unchanged"] if it["change"] == change["change"])
+        twins = (it for it in record.changes if it["epoch"] == change["epoch"])
+        is_repeat = any(it["since"] < change["since"] for it in (*tries, *twins))
+        due = due_again(record, change, change["since"]) if is_repeat else change
+        judge_start(presence, due, change["since"], verdict)
         if since := change.get("waited_until"):
             # What befell a theft during its wait excuses nothing beyond the third run after that.
-            runs = (it for it in count(math.ceil(since)) if not record.rests_in(it))
-            due = max(change["first_run"], *islice(runs, 3))
-            judge_start(record, change | {"first_run": due}, since, verdict)
+            judge_start(presence, due_again(record, change, since), since, verdict)
         if change["kind"] in SHUTS_OUT:
             judge_shutting_out(record, change, verdict)
     for it in record.of_type["unchanged"]:
@@ -51,27 +51,34 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
     judge_last_state(record, verdict)
 
 
-def judge_start(record: Record, change: Line, since: float, verdict: Verdict) -> None:
-    """It is late only if the station that was given it could not pass it on, or a run that had to failed."""
-    first_run, via = change["first_run"], id_of(change["via"])
+def due_again(record: Record, change: Line, since: float) -> Line:
+    """That change, due no sooner than the third run from then."""
+    runs = (it for it in count(math.ceil(since)) if not record.rests_in(it))
+    return change | {"first_run": max(change["first_run"], *islice(runs, 3))}
+
+
+def judge_start(presence: Presence, change: Line, since: float, verdict: Verdict) -> None:
+    """It is one run late for each that could not commit it, or in which its station could not pass it on."""
+    record, first_run, via = presence.record, change["first_run"], id_of(change["via"])
     # Only a run of its parent can commit it, and the parent answers for its own start.
     parent = max((it["began"] for it in record.changes if it["epoch"] < change["epoch"]), default=0)
     late = [it for it in record.epochs if max(first_run, parent + 1) <= it < change["began"]]
-    # A relay that fails in mid-run may have been the one to pass it on.
-    faults = (it for it in record.faults if it.get("machine") in record.relays)
-    lost = {it["at"] // 1 for it in faults if since <= it["at"] < change["began"] and it["at"] % 1}
+    until = min(change["began"], max(record.epochs) + 1)
+    runs = [it for it in range(int(since), int(until)) if not record.rests_in(it)]
+    lost = {
+        it for it in runs if it not in record.epochs or not presence.is_heard(change["via"], it)
+    }
+    lost |= set(filter(presence.needs_lost_disks, runs))
     if not record.relays:
         # Hardware that it shuts out has no vote on it.
-        others = {
-            it: record.members.get(it, set()) - {change["station"]} for it in (first_run - 1, *late)
-        }
-        lost = {it for it in others if len(others[it]) < quorum_of(len(record.roster(it)))}
-    lost |= failed_runs(record, since, min(change["began"], max(record.epochs) + 1))
-    is_in_time = len(late) <= len(lost) or was_struck(record, change["via"], since, first_run)
-    verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
-    if change["kind"] == "stolen" and record.relays and not change.get("has_waited"):
+        others = {it: record.members.get(it, set()) - {change["station"]} for it in runs}
+        lost |= {it for it in others if len(others[it]) < quorum_of(len(record.roster(it)))}
+    is_in_time = len(late) <= len(lost) + change.get("is_rival", False)
+    about = {it: change[it] for it in ("change", "kind", "first_run", "began")}
+    verdict.require(is_in_time, "in-force", via, first_run, f"late: {about}")
+    if change["kind"] == "stolen" and record.relays and change.get("has_waited") is False:
         before = [it for it in range(math.ceil(change["at"]), first_run) if not record.rests_in(it)]
-        verdict.require(len(before) <= 2, "in-force", via, first_run, f"slow: {change}")
+        verdict.require(len(before) <= 2, "in-force", via, first_run, f"slow: {about}")
 
 
 def failed_runs(record: Record, since: float, until: float) -> set[int]:
@@ -117,7 +124,11 @@ def may_refuse(record: Record, refusal: Line) -> bool:
         # New voters take over in two commits.
         since = min([it for it in record.commits if it + 1 <= at][-3:])
         return sum(it["kind"] in SHUTS_OUT and it["first_run"] >= since for it in earlier) > 1
-    return "silent" in errors and is_cut_off(record, refusal["via"], at)
+    # An old copy of the folder learns of later stations only from one that is with the fleet.
+    is_silent = "silent" in errors or (
+        refusal.get("is_by_copy") and "there is no station" in errors
+    )
+    return bool(is_silent) and is_cut_off(record, refusal["via"], at)
 
 
 def is_cut_off(record: Record, via: str, at: float) -> bool:

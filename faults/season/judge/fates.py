@@ -4,17 +4,21 @@ import math
 
 from ...log import Line
 from ...verdict import Verdict
-from ..record import BY_BROKER, LOG_LOSSES, STORE_LOSSES, Record
+from ..record import BY_BROKER, LOG_LOSSES, STORE_LOSSES, TOTAL_FIELD, Record
 
 
 def judge_fates(record: Record, verdict: Verdict) -> None:
     for request in record.of_type["request"]:
         station, key = request["station"], request["key"]
         finals = record.finals(key)
-        verdict.require(bool(finals), "answered", station, request["at"], f"{key} is still open")
+        can_end = not {station, request.get("to")} & record.off_for_good
+        verdict.require(
+            bool(finals) or not can_end, "answered", station, request["at"], f"{key} is still open"
+        )
         verdict.figures[f"{request['kind']}s {finals[0]['fate'] if finals else 'open'}"] += 1
         for it in finals if request["kind"] == "input" else ():
             holds = {"counted": may_count, "unknown": may_doubt, "refused": may_refuse}[it["fate"]]
+            holds = may_want_date if it.get("error") == "undated" else holds
             what = f"{key} is {it['fate']} by {it['way']} {it.get('message', '')}"
             verdict.require(
                 holds(record, request, it), f"told-{it['fate']}", station, it["at"], what
@@ -60,31 +64,37 @@ def may_refuse(record: Record, request: Line, answer: Line) -> bool:
             min((told["t"] for told in record.finals(it["key"])), default=math.inf) for it in rivals
         )
         return any(it > request["t"] for it in ends) or bool(record.gaps(station, *span))
-    seasons = (it for it in record.changes if it["kind"] == "season")
-    closing = (it for it in seasons if it["first_run"] - 1 <= answer["at"])
-    return request["add"] < 0 and any(
-        may_predate(record, request, answer, it["began"]) for it in closing
-    )
+    if request["add"] >= 0:
+        return False
+    # With no notes it could be a repeat from any season.
+    if record.seasons_due_by(answer["at"]) > request["meant_for"] * (
+        not lacks_notes(record, request, answer)
+    ):
+        return True
+    return request["field"] == TOTAL_FIELD and has_met_total(record, request, answer)
 
 
-def may_predate(record: Record, correction: Line, answer: Line, season: float) -> bool:
-    """Whether its client can have failed to show that it was first sent in that season."""
-    if answer["way"] in BY_BROKER:
-        own = f"station/{correction['station']}/runs/"
-        reports = (it for it in record.of_type["published"] if it["topic"].startswith(own))
-        return not any(
-            it["t"] < correction["t"] and it["message"]["run"] >= season for it in reports
+def has_met_total(record: Record, correction: Line, answer: Line) -> bool:
+    """Whether a total may have come since, or the one that it corrects may have been lost or refused."""
+    own = [it for it in record.of_type["request"] if it["station"] == correction["station"]]
+    totals = [it for it in own if it["kind"] == "total" and it["t"] < answer["t"]]
+    if any(it["t"] > correction["t"] for it in totals):
+        return True
+    return any(
+        not any(
+            told["fate"] == "counted" and told["t"] < correction["t"]
+            for told in record.finals(it["key"])
         )
-    # Hardware that has committed no run of the season has only dates from before it.
-    machine = next(it for it in record.of_type["attempt"] if it["t"] == answer["attempt"])[
-        "machine"
-    ]
-    runs = (run for run, it in record.commits.items() if machine in it)
-    images = (it for it in record.faults if it["kind"] == "image" and it["machine"] == machine)
-    season = max([season, *(it["until"] for it in images if it["at"] <= correction["at"])])
-    return not any(season <= it <= correction["at"] - 1 for it in runs) or lacks_notes(
-        record, correction, answer
+        for it in totals[-1:]
     )
+
+
+def may_want_date(record: Record, request: Line, answer: Line) -> bool:
+    """A key that has no date, at a rover that may have had it and lost it."""
+    station, at = request["station"], answer["at"]
+    since = min(request["at"], record.season_of(request["at"] - 2))
+    is_lost = record.gaps(station, request["at"], at) or record.lost_disks(station, since, at)
+    return bool(is_lost) and record.may_lack_date(request, at, 0)
 
 
 def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
@@ -94,14 +104,12 @@ def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
 def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     """The closed list of promise 3. Each of its cases needs a lost log, or other hardware."""
     station, since, until = request["station"], request["at"], answer["at"]
-    if answer.get("error") == "undated":
-        return bool(record.gaps(station, 0, until))
-    if answer["way"] == "mqtt":
-        # A gateway that has just lost its state has only dates from before that.
+    if request["way"] == "mqtt" and request.get("add", 0) >= 0:
+        # Its date is the last that base camp had heard.
         dates = (it for it in record.of_type["date"] if it["t"] < request["t"])
-        dated = max((it["at"] for it in dates if it["station"] == station), default=since)
-        faults = record.faults_of("gateway", station, dated, since)
-        since = min([since, *(it["at"] for it in faults if it["kind"] in STORE_LOSSES)])
+        since = max((it["at"] for it in dates if it["station"] == station), default=0)
+    if record.may_lack_date(request, until, 0) and is_at_image(record, request):
+        return True
     if len(gaps := record.gaps(station, since, until)) != 1:
         return bool(gaps)
     heard = last_heard(record, request, answer, gaps[0])
@@ -110,6 +118,20 @@ def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     # Its client may not have asked between two recoveries.
     faults = record.faults_of("station", station, heard["at"], gaps[0]["until"])
     return any(it["kind"] not in ("cut", "full-disk", "sleep", *LOG_LOSSES) for it in faults)
+
+
+def is_at_image(record: Record, request: Line) -> bool:
+    """Whether it was sent between the start of an image and that station's next commit."""
+    images = (
+        it for it in record.gaps(request["station"], 0, request["at"]) if it["kind"] == "image"
+    )
+    return any(
+        not any(
+            it["until"] <= run <= request["at"] - 1 and it["machine"] in machines
+            for run, machines in record.commits.items()
+        )
+        for it in images
+    )
 
 
 def last_heard(record: Record, request: Line, answer: Line, gap: Line) -> Line | None:

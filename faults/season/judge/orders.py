@@ -4,7 +4,7 @@ import math
 
 from ...log import Line
 from ...verdict import Verdict
-from ..record import BY_BROKER, STORE_LOSSES, Record
+from ..record import BY_BROKER, Record
 
 
 def judge_orders(record: Record, verdict: Verdict) -> None:
@@ -18,9 +18,10 @@ def judge_orders(record: Record, verdict: Verdict) -> None:
             if not order or (order["station"], order["to"]) != (sender, it["to"]):
                 verdict.require(False, "orders", sender, run, f"{it} was never sent")
                 continue
-            is_wanted = run <= (order["last_run"] or run) and run < withdrawn.get(
-                order["key"], math.inf
-            )
+            since = withdrawn.get(order["key"], math.inf)
+            # A client with no notes cannot tell a log that has lost the order that it was withdrawn.
+            is_forgotten = record.gaps(sender, since, run) and record.may_lack_date(order, run)
+            is_wanted = run <= (order["last_run"] or run) and (run < since or bool(is_forgotten))
             verdict.require(is_wanted, "orders", sender, run, f"{text} had ended")
             carriers[text].append(run)
     for text, order in sent.items():
@@ -34,7 +35,7 @@ def judge_orders(record: Record, verdict: Verdict) -> None:
 
 def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -> bool:
     station, last_run = order["station"], order["last_run"] or math.inf
-    has_lost_it = has_lost_store(record, station, order["at"], answer["at"])
+    has_lost_it = record.has_lost_store(station, order["at"], answer["at"])
     changes = (it for it in record.changes if it["kind"] in ("stolen", "retire"))
     is_gone = any(
         it["station"] == order["to"] and it["first_run"] <= answer["at"] + 1 for it in changes
@@ -52,13 +53,6 @@ def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -
         case "refused":
             return (is_gone or answer["at"] >= last_run) and (has_lost_it or not carriers)
     return has_lost_it
-
-
-def has_lost_store(record: Record, station: int, since: float, until: float) -> bool:
-    faults = record.faults_of("station", station, since, until)
-    return any(it["kind"] in STORE_LOSSES for it in faults) or bool(
-        record.gaps(station, since, until)
-    )
 
 
 def has_shown_receipt(record: Record, addressee: int | None, run: int) -> bool:
@@ -80,7 +74,7 @@ def judge_inboxes(record: Record, order: Line, run: int, verdict: Verdict) -> No
             is_meant
             and has_stayed
             and machine in was_on
-            and not has_lost_store(record, station, run, inbox["at"])
+            and not record.has_lost_store(station, run, inbox["at"])
         )
         what = f"has {order['text']} {times} times"
         verdict.require(is_owed <= times <= is_meant, "inbox", station, run, what)

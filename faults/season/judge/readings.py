@@ -18,11 +18,25 @@ def judge_readings(record: Record, verdict: Verdict) -> None:
             was_sent = now["at"] <= run if now else value is None
             verdict.require(was_sent, "readings", station, run, f"{value} was never sent")
             if now and seen[-1:] != [now]:
-                verdict.require(now not in seen, "readings", station, run, f"{value} came back")
+                verdict.require(
+                    now not in seen or is_new_again(record, now, run),
+                    "readings",
+                    station,
+                    run,
+                    f"{value} came back",
+                )
                 seen.append(now)
             for it in (it for it in own if it in seen or counted_in(record, it) <= run):
-                stays = now is not None and taken_at(record, now) >= it["t"]
+                stays = now is not None and (
+                    taken_at(record, now) >= it["t"] or is_new_again(record, now, run)
+                )
                 verdict.require(stays, "readings", station, run, f"{it['key']} gave way to {value}")
+
+
+def is_new_again(record: Record, request: Line, run: int) -> bool:
+    """Whether the log and its client's notes have both lost its key, so that nothing dates a repeat."""
+    is_lost = bool(record.gaps(request["station"], request["at"], run))
+    return is_lost and record.may_lack_date(request, run)
 
 
 def counted_in(record: Record, request: Line) -> float:

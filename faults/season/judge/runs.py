@@ -54,10 +54,15 @@ def judge_outcomes(record: Record, verdict: Verdict) -> None:
             is_lost = any(fault["kind"] in STORE_LOSSES for fault in faults)
             verdict.require(is_lost, "kept", station, run, f"a commit is now {status}")
         for heard in it.get("abort", {}).get("heard", []):
-            faults = record.faults_of("station", heard, run, run + 1)
-            lasting = (it for it in faults if it["at"] <= run and it["until"] >= run + 1)
+            machine = record.roster(run).get(heard, f"{heard}@0")
+            own = (
+                it
+                for it in record.faults_of("station", heard, run, run)
+                if it["machine"] == machine
+            )
+            lasting = (it for it in own if it["until"] >= run + 1)
             is_apart = heard != station and any(it["kind"] != "full-disk" for it in lasting)
-            # Other hardware may have had its id.
+            # A spare may be on the air before its first commit.
             is_true = status == "aborted" and (not is_apart or bool(record.gaps(heard, run, run)))
             verdict.require(is_true, "heard", station, run, f"names rover {heard}")
         if "counted" in it and run in record.rows:

@@ -30,15 +30,27 @@ def judge_tallies(record: Record, verdict: Verdict) -> None:
                 for it in record.of_type["request"]
                 if (it["station"], it.get("field")) == (station, field)
             ]
-            inputs = frozenset(window(record, it) for it in own)
-            if stuck := first_unexplained(record, station, field, inputs):
-                verdict.require(False, "counted", station, *stuck)
+            inputs = frozenset(it for request in own for it in windows(record, request))
+            stuck = first_unexplained(record, station, field, inputs)
+            verdict.require(not stuck, "counted", station, *(stuck or (0, "")))
 
 
-def window(record: Record, request: Line) -> Input:
+def windows(record: Record, request: Line) -> list[Input]:
+    """A key with no date is a new input in a season after the one in which a whole disk was lost with it."""
+    key, station, end = request["key"], request["station"], record.lines[-1]["at"]
+    answers, losses = record.answers[key], record.lost_disks(station, request["at"], end)
+    later = [it for it in record.season_starts if any(loss["at"] < it for loss in losses)]
+    if not later or not record.may_lack_date(request, end):
+        return [window(record, request, answers)]
+    first = window(record, request, [it for it in answers if it["at"] <= min(later)])
+    is_repeated = any(it["at"] > min(later) for it in answers)
+    return [first, *[Input(request["add"], math.inf, min(later), f"{key} again")] * is_repeated]
+
+
+def window(record: Record, request: Line, answers: list[Line]) -> Input:
     key, station = request["key"], request["station"]
     earliest, latest = float(math.ceil(request["at"])), math.inf
-    for answer in record.answers[key]:
+    for answer in answers:
         first_run, is_acknowledged, _ = answer.get("receipt", "").partition("-")
         if is_acknowledged:
             runs = (run for run, members in record.members.items() if station in members)
@@ -46,11 +58,23 @@ def window(record: Record, request: Line) -> Input:
             if not record.gaps(station, request["at"], due + 1):
                 earliest, latest = max(earliest, int(first_run)), min(latest, due)
         if answer["fate"] == "counted":
-            earliest = max(earliest, record.season_of(answer["run"]))
+            earliest = max(earliest, earliest_meant(record, request, answer))
             latest = min(latest, answer["run"])
-    if {it["fate"] for it in record.finals(key)} == {"refused"}:
+    if record.is_refused(key):
         earliest = latest = math.inf
     return Input(request["add"], latest, earliest, key)
+
+
+def earliest_meant(record: Record, request: Line, answer: Line) -> int:
+    """`counted` names the first run that counted it, of those that the rover has committed and kept."""
+    station, named = request["station"], answer["run"]
+    earliest = record.season_of(named)
+    if record.has_lost_store(station, request["at"], answer["at"]):
+        return earliest
+    own = (run for run, it in record.commits.items() if record.roster(run).get(station) in it)
+    return max(
+        [earliest, *(it + 1 for it in own if it < named and station in record.members.get(it, ()))]
+    )
 
 
 def first_unexplained(
