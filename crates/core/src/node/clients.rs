@@ -234,6 +234,13 @@ impl Node {
         (self.is_over(run)).then(|| (outcome.clone(), learned.map(|it| it.1)))
     }
 
+    /// A commit that is over, and that the disk has failed to save or has kept waiting for a whole run.
+    pub fn stuck_commit(&self, run: Run) -> Option<Outcome> {
+        let saver = &self.account.saver;
+        let is_stuck = self.is_over(run) && saver.has_failed() || self.is_over(run + 1);
+        (saver.unsaved().find(|it| it.run == run && is_stuck)).cloned()
+    }
+
     /// The first run from `from` on whose outcome is on its way to the disk.
     pub fn first_unsaved(&self, from: Run) -> Option<Run> {
         let runs = self.account.saver.unsaved().map(|it| it.run);

@@ -171,8 +171,18 @@ impl Cursor {
                 }
             }
         }
-        let report = records.first_from(self.next)?;
-        let report = report.filter(|it| it.status != RunStatus::Pending);
+        let report = loop {
+            match records.first_from(self.next)? {
+                // A commit that the disk does not take must hold up no urgent order. It comes once it is saved.
+                Some(it) if it.status == RunStatus::Pending && it.received.is_empty() => {
+                    if records.last_run() <= Some(it.run) {
+                        break None;
+                    }
+                    self.pass(it.run, false, &numbering);
+                }
+                report => break report,
+            }
+        };
         if report
             .as_ref()
             .is_some_and(|it| it.status == RunStatus::Committed)

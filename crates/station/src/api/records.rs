@@ -62,7 +62,13 @@ impl<'a> Records<'a> {
         }
         let abort = (state.node.unsaved_abort(run)).filter(|_| Some(run) <= state.last_run);
         let Some((outcome, learned)) = abort else {
-            return Ok(RunReport::without_outcome(station, run, RunStatus::Pending));
+            // An urgent order waits for no commit, and so for no disk.
+            let stuck = (state.node.stuck_commit(run)).filter(|_| Some(run) <= state.last_run);
+            let stuck = stuck.map(|it| RunReport::of(station, it, self.identity.fleet.fields()));
+            return Ok(RunReport {
+                received: stuck.iter().flat_map(RunReport::urgent).collect(),
+                ..RunReport::without_outcome(station, run, RunStatus::Pending)
+            });
         };
         let note: RunNote = state.saves.note(run).cloned().unwrap_or_default();
         Ok(RunReport {
@@ -103,7 +109,13 @@ impl<'a> Records<'a> {
     pub fn first_from(&self, from: Run) -> Result<Option<RunReport>, StoreError> {
         // What leaves the memory is in the store, so they are asked in that order.
         let unsaved = self.shared.lock().node.first_unsaved(from);
-        match self.store.next_run(from)?.into_iter().chain(unsaved).min() {
+        match self
+            .store
+            .next_report(from)?
+            .into_iter()
+            .chain(unsaved)
+            .min()
+        {
             Some(run) if self.numbering().rests_in(run) => self.first_from(run + 1),
             first => first.map(|run| self.report(run)).transpose(),
         }
@@ -147,7 +159,7 @@ impl<'a> Records<'a> {
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         let next = loop {
-            let Some(run) = self.store.next_run(from)? else {
+            let Some(run) = self.store.next_report(from)? else {
                 break None;
             };
             let report = self.report(run)?;
@@ -266,6 +278,7 @@ pub(super) fn saved_report(
         report.learned = Decision::learned(run, store)?;
     }
     (report.started_at, report.abort) = (note.true_start(), note.abort);
+    store.restore_messages(&mut report)?;
     Ok(report)
 }
 

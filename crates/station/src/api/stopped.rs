@@ -20,12 +20,14 @@ pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<Run
     // A store that no station would start from still gives its results.
     let taken_back = taken_back_from(identity.fleet.clone(), identity.id(), &store).unwrap_or(None);
     let (_, noted) = LastRun::open(folder.last_run(), identity.fleet_id());
-    let (mut runs, mut next) = (Vec::new(), store.next_run(from)?);
+    let (mut runs, mut next) = (Vec::new(), store.next_report(from)?);
     while let Some(run) = next {
-        next = store.next_run(run + 1)?;
+        next = store.next_report(run + 1)?;
         runs.push(saved_report(&store, &identity, run, taken_back)?);
     }
-    runs.retain(|it| it.status != RunStatus::NoRecord || it.learned.is_some());
+    runs.retain(|it| {
+        it.status != RunStatus::NoRecord || it.learned.is_some() || !it.received.is_empty()
+    });
     // An outcome is saved before its deadline, and may not be shown until then.
     if let Some(last) = runs.last_mut().filter(|it| Some(it.run) > noted) {
         *last = RunReport::without_outcome(identity.id(), last.run, RunStatus::Pending);

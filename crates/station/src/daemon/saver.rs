@@ -3,14 +3,14 @@
 
 use std::mem::replace;
 
-use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{Record, Run, Stall};
+use quiet_mesh_client::{AbortReport, RunReport, RunStatus};
+use quiet_mesh_core::{Prepared, Record, Run, Stall};
 
 use super::saves::Save;
 use super::{Shared, State};
 use crate::Folder;
 use crate::binding::Binding;
-use crate::fleet::{epochs, unsaved};
+use crate::fleet::{Identity, epochs, unsaved};
 use crate::key_list::KeyList;
 use crate::mark::MarkFile;
 use crate::store::{Fault, Notes, RunNote};
@@ -62,6 +62,25 @@ impl State {
     }
 }
 
+/// What a write has of runs, in a fleet with orders.
+fn reports_of(prepared: &Prepared, identity: &Identity) -> Vec<RunReport> {
+    let (id, fleet) = (identity.id(), &identity.fleet);
+    if fleet.class().order_bytes == 0 {
+        return Vec::new();
+    }
+    let own = (prepared.outcomes().iter()).map(|it| RunReport::of(id, it.clone(), fleet.fields()));
+    let learned = (prepared.write().into_iter().flatten()).filter_map(|(record, bytes)| {
+        let Record::Learned(run) = *record else {
+            return None;
+        };
+        Some(RunReport {
+            learned: record.decode(bytes).ok(),
+            ..RunReport::without_outcome(id, run, RunStatus::NoRecord)
+        })
+    });
+    own.chain(learned).collect()
+}
+
 /// Makes the write that is due. It tries to save any `binding` ahead of each write, and so of each vote.
 pub(super) fn step(
     folder: &Folder,
@@ -84,6 +103,7 @@ pub(super) fn step(
         let notes = Notes {
             unsaved_epoch: is_noted.then(|| identity.announcement.clone()),
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
+            reports: reports_of(&prepared, &identity),
             taken_back_from: prepared.taken_back_from(),
         };
         let mut records = prepared.write().into_iter().flatten();

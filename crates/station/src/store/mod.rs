@@ -6,6 +6,7 @@
 
 mod fault;
 mod frame;
+mod messages;
 mod notes;
 mod open;
 mod queue;
@@ -69,7 +70,13 @@ struct Writer {
 /// Whether the file beside the identity has the records of this kind.
 fn is_logged(kind: u8) -> bool {
     let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
-    [OWNER.0, FORMAT.0, notes::UNSAVED_EPOCH.0].contains(&kind)
+    [
+        OWNER.0,
+        FORMAT.0,
+        notes::UNSAVED_EPOCH.0,
+        messages::MESSAGES,
+    ]
+    .contains(&kind)
         || is_snapshot(kind)
         || Record::from_key((kind, 0)).is_some_and(is_log)
 }

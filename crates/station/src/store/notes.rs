@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use jiff::Timestamp;
-use quiet_mesh_client::AbortReport;
+use quiet_mesh_client::{AbortReport, RunReport};
 use quiet_mesh_core::{Outcome, Record, Run, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ impl RunNote {
 pub(crate) struct Notes {
     /// One for each of its outcomes.
     pub runs: Vec<(Run, RunNote)>,
+    /// Its outcomes, and the results that it has learned.
+    pub reports: Vec<RunReport>,
     /// Any abort from this run on was saved on a wrong clock.
     pub taken_back_from: Option<Run>,
     /// The announcement of the write's epoch, while the identity lacks that. A start installs it from here.
@@ -61,6 +63,7 @@ impl DiskStore {
             let json = serde_json::to_vec(note).expect("plain data");
             frame.push((NOTES, *run), &json);
         }
+        self.push_messages(&mut frame, &notes.reports)?;
         if notes.unsaved_epoch != self.unsaved_epoch()? {
             frame.push(
                 UNSAVED_EPOCH,
