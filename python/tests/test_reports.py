@@ -4,7 +4,9 @@ import base64
 import csv
 import json
 import random
+import resource
 import shutil
+import sqlite3
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -252,10 +254,75 @@ def test_a_restored_camp_shows_the_messages_that_nobody_has_cleared(camp: Camp) 
     assert urgent(camp, camp.gateway("")) == ["rover-0", "stands"]
 
 
+def test_a_restore_clears_no_message_that_another_camp_s_console_has_sent(camp: Camp) -> None:
+    url = camp.gateway("")
+    camp.get(f'{url}orders --json {{"text":"flood","key":"own","urgent":true,"to":1}}')
+    until(lambda: camp.play() and "Delivered" in camp.get(url))
+    assert urgent(camp, url) == []
+
+    def is_backed_up() -> bool:
+        camp.run(f"backup {ROVER} backup")
+        return bool(sqlite3.connect("backup").execute("SELECT * FROM clearings").fetchall())
+
+    until(is_backed_up)
+    camp.kill("gateway")
+    camp.run("restore fleet/station-1 backup")
+    camp.start("second", f"gateway fleet/station-1 --listen {HOST}:0")
+    other = camp.logged("second", r"https?://\S+/")
+    until(lambda: camp.play() and urgent(camp, other) == ["flood"])
+
+
+def test_a_delivered_message_outlasts_its_addressee_s_store(camp: Camp) -> None:
+    order = "order fleet/station-3 hurt --to 0 --urgent --key k --json"
+    until(lambda: camp.play() and "delivered" in camp.run(order))
+    # A rover with no store learns only the last 32 results.
+    camp.catch_up(34)
+    camp.kill("0")
+    shutil.rmtree(f"{ROVER}/state")
+    camp.stations(0)
+    url = camp.gateway("")
+    until(lambda: camp.play() and urgent(camp, url) == ["hurt"])
+    assert camp.run(f"inbox {ROVER}").count("hurt") == 1
+
+
+@pytest.mark.parametrize("is_sent_first", [False, True])
+def test_a_commit_that_a_full_card_does_not_take_holds_up_no_urgent_message(
+    fenced: Camp, is_sent_first: bool
+) -> None:
+    camp, url = fenced, fenced.gateway("--state laptop")
+    camp.catch_up(2)
+    order = "order fleet/station-3 hurt --to 0 --urgent --key k"
+    if is_sent_first:
+        camp.run(order)
+    camp.run("steer air hold 2 --slot 300 --wait")
+    resource.prlimit(camp.processes["0"].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    camp.play(2)
+    camp.run(order)
+    until(lambda: camp.play() and urgent(camp, url) == ["hurt"])
+    assert json.loads(camp.run(f"result {ROVER} --run 2 --json", code=None))["status"] == "pending"
+
+
+def test_a_camp_publishes_what_another_has_only_given_its_own_broker(fenced: Camp) -> None:
+    camp, crew = fenced, fenced.subscribe()
+    camp.start("second", f"gateway fleet/station-1 --listen {HOST}:0 {KEYED}")
+    assert [publish(camp, crew, it) for it in "ab"][-1] == list("ab")
+    camp.kill("second", "broker")
+    camp.run("backup fleet/station-1 backup")
+    camp.run(f"restore {ROVER} backup")
+    # Each camp's computer has a broker of its own, at the same address.
+    crew = camp.broker().subscribe()
+    camp.gateway(KEYED)
+    assert publish(camp, crew, "c") == list("abc")
+
+
 def test_a_second_gateway_repeats_no_record_after_the_broker_has_forgotten(fenced: Camp) -> None:
     camp, crew = fenced, fenced.subscribe()
     camp.gateway(KEYED)
     assert [publish(camp, crew, it) for it in "abc"][-1] == list("abc")
+    # The gateway may hear its last record come back later than the crew does.
+    history = sqlite3.connect(f"{ROVER}/gateway/history.sqlite", timeout=150)
+    until(lambda: len(history.execute("SELECT id FROM published").fetchall()) == 3)
+    history.close()
     camp.kill("broker")
     crew = camp.broker().subscribe()
     until(lambda: crew.texts("records-turn/0/2"))

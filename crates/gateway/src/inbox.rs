@@ -36,9 +36,12 @@ pub(crate) struct Received {
 pub(crate) struct Inbox {
     seen: HashSet<String>,
     sent: HashSet<(StationId, OrderId, String)>,
+    /// By id, or by [`sent_from_console`].
     pub cleared: BTreeMap<String, Timestamp>,
-    /// Those that nobody has cleared, whoever they are for. In both lists the newest is first.
-    pub urgent: VecDeque<Received>,
+    /// The rover that the gateway runs beside.
+    pub camp: Option<StationId>,
+    /// The urgent ones that nobody has cleared, whoever they are for. In both lists the newest is first.
+    uncleared: VecDeque<Received>,
     pub latest: VecDeque<Received>,
 }
 
@@ -49,7 +52,20 @@ fn id_of(identity: Value) -> String {
     )
 }
 
+/// Says among the clearings that a message was sent from its sender's console. That clears it at no other camp.
+fn sent_from_console(id: &str) -> String {
+    format!("console/{id}")
+}
+
 impl Received {
+    pub fn is_from_console_of(
+        &self,
+        camp: Option<StationId>,
+        cleared: &BTreeMap<String, Timestamp>,
+    ) -> bool {
+        Some(self.order.from) == camp && cleared.contains_key(&sent_from_console(&self.id))
+    }
+
     /// Those that are urgent, and those of other rovers for the one that made the `report`.
     pub fn all_in(report: &RunReport) -> impl Iterator<Item = Received> {
         let orders = report
@@ -75,7 +91,7 @@ impl Inbox {
         })
     }
 
-    /// The console is about to send an urgent order, which is then cleared as it comes back.
+    /// The console is about to send an urgent order, which then raises no alarm here.
     pub fn expect_own(&mut self, order: (StationId, OrderId, String), store: &Store) -> Result<()> {
         store.set(&format!("{SENT}{}", order.1), &order)?;
         self.sent.insert(order);
@@ -88,7 +104,7 @@ impl Inbox {
             let is_it =
                 |it: &CarriedOrder| id_of(json!([it.from, it.id, it.to, it.text])) == old_id;
             let id = self
-                .urgent
+                .uncleared
                 .iter()
                 .rfind(|it| is_it(&it.order))
                 .map(|it| it.id.clone());
@@ -107,12 +123,13 @@ impl Inbox {
         messages: impl IntoIterator<Item = Received>,
         clearings: impl IntoIterator<Item = (String, Timestamp)>,
     ) -> bool {
+        let shown = |it: &Self| Vec::from_iter(it.urgent().map(|it| it.id.clone()));
+        let before = shown(self);
         for (id, at) in clearings {
             self.cleared.entry(id).or_insert(at);
         }
-        let before = self.urgent.len();
-        self.urgent.retain(|it| !self.cleared.contains_key(&it.id));
-        let mut has_changed = self.urgent.len() < before;
+        self.uncleared
+            .retain(|it| !self.cleared.contains_key(&it.id));
         for message in messages
             .into_iter()
             .filter(|it| self.seen.insert(it.id.clone()))
@@ -126,21 +143,25 @@ impl Inbox {
             } = message.order;
             if self.sent.contains(&(from, id, text.clone())) {
                 let at = message.heard.at.unwrap_or_else(Timestamp::now);
-                self.cleared.entry(message.id.clone()).or_insert(at);
+                (self.cleared.entry(sent_from_console(&message.id))).or_insert(at);
             }
             if message.order.urgent && !self.cleared.contains_key(&message.id) {
-                insert(&mut self.urgent);
-                has_changed = true;
+                insert(&mut self.uncleared);
             }
             insert(&mut self.latest);
             self.latest.truncate(LISTED);
         }
-        has_changed
+        shown(self) != before
+    }
+
+    /// Those that raise an alarm at this camp.
+    pub fn urgent(&self) -> impl Iterator<Item = &Received> {
+        (self.uncleared.iter()).filter(|it| !it.is_from_console_of(self.camp, &self.cleared))
     }
 
     /// Returns whether it has ever had an urgent message with this `id`.
     pub fn clear(&mut self, id: &str, store: &Store) -> Result<bool> {
-        if self.urgent.iter().any(|it| it.id == id) {
+        if self.uncleared.iter().any(|it| it.id == id) {
             let now = Timestamp::now();
             store.set(&format!("{CLEARED}{id}"), &(id, now))?;
             self.add([], [(id.to_owned(), now)]);
@@ -150,7 +171,7 @@ impl Inbox {
 
     /// An alarm has no user's text.
     pub fn alarms(&self) -> impl Iterator<Item = String> {
-        (self.urgent.iter()).map(|it| {
+        self.urgent().map(|it| {
             format!(
                 "rover {} has sent an urgent message, which nobody has cleared",
                 it.order.from

@@ -116,8 +116,12 @@ impl Recorder {
             let messages = (read_from == 0).then(|| open.history.messages());
             let messages = messages.transpose()?.unwrap_or_default();
             open.clearings = open.history.clearings()?;
+            // Until its station has once answered, it is taken for the one that a restored console names.
+            let noted = || open.history.note::<Console>(console::NOTE).ok()??.station;
+            let camp = gateway.rover()?.map(|it| it.1).or_else(noted);
             let mut view = gateway.view();
             let alarms = view.alarms();
+            view.inbox.camp = camp;
             (view.summary, view.reports) = (summary, open.reports.0.clone());
             let has_changed = view.inbox.add(messages, open.clearings.clone());
             view.edition += u64::from(has_changed || view.alarms() != alarms);

@@ -203,6 +203,7 @@ impl View {
     }
 
     fn note(&mut self, report: &RunReport) {
+        self.edition += u64::from(self.inbox.camp.replace(report.station) != Some(report.station));
         self.edition += u64::from(self.inbox.add(Received::all_in(report), []));
         match report.status {
             _ if report.decision().is_some() => self.aborted.retain(|&it| it > report.run),

@@ -125,7 +125,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         own,
         fleet_id: fleet,
         station,
-        records: Records::new(records),
+        records: Records::new(records, station),
         published: None,
         published_at: Timestamp::MAX,
         results,

@@ -44,8 +44,10 @@ struct Turn {
 
 #[derive(Default)]
 pub(super) struct Records {
-    /// This broker's name in the history.
+    /// This broker's name in the history. Two camps can each have a broker under one address, so it has the camp too.
     name: String,
+    /// What earlier releases named it by.
+    address: String,
     backlog: Backlog,
     /// What the broker has said, and the history has yet to note.
     unsaved: Vec<Told>,
@@ -82,9 +84,10 @@ fn record_topic(fleet: &str, station: StationId) -> String {
 }
 
 impl Records {
-    pub fn new(name: String) -> Self {
+    pub fn new(address: String, camp: StationId) -> Self {
         Records {
-            name,
+            name: format!("{camp}@{address}"),
+            address,
             ..Records::default()
         }
     }
@@ -125,9 +128,18 @@ impl Session<'_> {
     /// The history, once it has all that the broker has said.
     fn history(&mut self) -> Result<History> {
         let history = History::open(&self.gateway.history)?.impatient(WRITE_PATIENCE)?;
-        let (Records { name, unsaved, .. }, store) = (&mut self.records, &self.gateway.store);
+        let (
+            Records {
+                name,
+                address,
+                unsaved,
+                ..
+            },
+            store,
+        ) = (&mut self.records, &self.gateway.store);
+        history.rename_broker(address, name)?;
         // Up to 0.15.0 the store had each rover's last record.
-        let old = store.under::<(StationId, Mark)>(&format!("{name}#"))?;
+        let old = store.under::<(StationId, Mark)>(&format!("{address}#"))?;
         if !unsaved.is_empty() || !old.is_empty() {
             history.write_aside(|| {
                 (old.iter())
@@ -142,7 +154,7 @@ impl Session<'_> {
         if !old.is_empty() {
             store.change(
                 old.iter()
-                    .map(|it| (format!("{name}#{}", it.0), Value::Null)),
+                    .map(|it| (format!("{address}#{}", it.0), Value::Null)),
             )?;
         }
         Ok(history)

@@ -76,12 +76,7 @@ pub(crate) fn draw(view: &mut View, setting: &Setting, now: Timestamp) -> Consol
         zone: None,
         today,
         origin: present.origin,
-        urgent: view
-            .inbox
-            .urgent
-            .iter()
-            .map(|it| present.message(it))
-            .collect(),
+        urgent: view.inbox.urgent().map(|it| present.message(it)).collect(),
         reports: present.window(),
         doubt: blindness.or_else(|| present.lack_of_results()),
         alarms: alarms.into_iter().map(alarm).collect(),

@@ -382,19 +382,19 @@ impl Console {
     /// Takes what a restore or a backup has added to the `history` since a gateway drew it.
     fn catch_up(&mut self, history: &History) -> Result<()> {
         let noted = history.note::<Console>(NOTE)?;
-        let shown = self.urgent.clone();
+        let (shown, camp) = (self.urgent.clone(), self.station);
         noted
             .filter(|it| it.last_run > self.last_run)
             .into_iter()
             .for_each(|it| *self = it);
         if history.has_clearings() {
+            let (cleared, mut seen) = (history.clearings()?, HashSet::new());
             let saved = history
                 .messages()?
                 .into_iter()
                 .rev()
-                .filter(|it| it.order.urgent);
+                .filter(|it| it.order.urgent && !it.is_from_console_of(camp, &cleared));
             let saved = saved.map(|it| Message::new(&it, None, it.heard));
-            let (cleared, mut seen) = (history.clearings()?, HashSet::new());
             self.urgent = shown.into_iter().chain(saved).collect();
             (self.urgent).retain(|it| !cleared.contains_key(&it.id) && seen.insert(it.id.clone()));
         }

@@ -65,7 +65,7 @@ impl History {
 
     /// Every station that any epoch has had, as the last epoch that is known here has it.
     pub fn roster(&self) -> Result<Vec<(u32, RosterEntry)>> {
-        self.all("SELECT epoch, entry FROM roster ORDER BY station", |it| {
+        self.readable("SELECT epoch, entry FROM roster ORDER BY station", |it| {
             Ok((it.get(0)?, serde_json::from_str(it.get_ref(1)?.as_str()?)?))
         })
     }
@@ -79,7 +79,7 @@ impl History {
 
     /// In the order in which they came.
     pub(crate) fn messages(&self) -> Result<Vec<Received>> {
-        self.all("SELECT message FROM messages ORDER BY heard, rowid", |it| {
+        self.readable("SELECT message FROM messages ORDER BY heard, rowid", |it| {
             Ok(serde_json::from_str(it.get_ref(0)?.as_str()?)?)
         })
     }
@@ -97,7 +97,7 @@ impl History {
 
     /// When each urgent message was cleared, by its id.
     pub(crate) fn clearings(&self) -> Result<BTreeMap<String, Timestamp>> {
-        let all = self.all("SELECT id, cleared_ms FROM clearings", |it| {
+        let all = self.readable("SELECT id, cleared_ms FROM clearings", |it| {
             Ok((it.get(0)?, Timestamp::from_millisecond(it.get(1)?)?))
         });
         Ok(all?.into_iter().collect())

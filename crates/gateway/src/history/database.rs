@@ -253,6 +253,16 @@ impl History {
         query.query_and_then([], read)?.collect()
     }
 
+    /// The same, less the rows that are too damaged to `read`.
+    pub(super) fn readable<T>(
+        &self,
+        sql: &str,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let rows = self.all(sql, |it| Ok(read(it).ok()))?;
+        Ok(rows.into_iter().flatten().collect())
+    }
+
     pub(super) fn each(
         &self,
         sql: &str,
@@ -391,9 +401,7 @@ impl History {
             anyhow::Ok(keep(report))
         };
         let sql = &format!("SELECT report, started_ms FROM runs WHERE run >= {from} ORDER BY run");
-        Ok(Vec::from_iter(
-            self.all(sql, |it| Ok(read(it).ok()))?.into_iter().flatten(),
-        ))
+        self.readable(sql, read)
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_client::Run;
+use quiet_mesh_client::{Run, RunReport};
 use quiet_mesh_private::create_private;
 use rusqlite::types::ValueRef;
 
@@ -17,6 +17,8 @@ use super::camp::ZONE;
 use super::database::{
     BIRTH, CURSOR, FLEET, History, KEEP_BEST_RUN, KEEP_LONGEST_SEASON, Purpose, companions, uri,
 };
+use serde::de::DeserializeOwned;
+
 use crate::console::{self, Console};
 
 /// A backup's note of the hash of all its rows. SQLite checks only their structure.
@@ -45,6 +47,9 @@ pub struct Merged {
 struct Flaws {
     /// The rows of the records that are not what their ids say.
     records: Vec<i64>,
+    /// Those of the runs and of their rows that do not read as such. They are sought only if it `is_altered`.
+    runs: Vec<i64>,
+    counted: Vec<i64>,
     is_altered: bool,
 }
 
@@ -62,8 +67,12 @@ impl Flaws {
     }
 
     fn rows(&self) -> String {
-        Vec::from_iter(self.records.iter().map(i64::to_string)).join(",")
+        listed(&self.records)
     }
+}
+
+fn listed(rows: &[i64]) -> String {
+    Vec::from_iter(rows.iter().map(i64::to_string)).join(",")
 }
 
 impl History {
@@ -80,11 +89,13 @@ impl History {
             false => (self.replace_backup(path, &flaws))
                 .with_context(|| format!("{name} stays as it was"))?,
         };
+        // A backup tells no rover anything, and a note would not match its digest.
+        let is_live = self.note::<String>(DIGEST).is_ok_and(|it| it.is_none());
         let caveat = if path.metadata()?.dev() == self.path.metadata()?.dev() {
             Some(format!(
                 "{name} is on the same file system as the history, so one disk's loss takes both: is the drive mounted?"
             ))
-        } else if flaws.records.is_empty() && last_window > self.backed_up()? {
+        } else if is_live && flaws.records.is_empty() && last_window > self.backed_up()? {
             let note = || {
                 let history = History::open(&self.path)?.impatient(NOTE_PATIENCE)?;
                 history.write_aside(|| history.set_note(BACKED_UP, &last_window))
@@ -151,10 +162,27 @@ impl History {
             Err(_) => true,
         };
         let records = self.damaged_records()?;
-        Ok(Flaws {
+        let mut flaws = Flaws {
             records,
+            runs: Vec::new(),
+            counted: Vec::new(),
             is_altered,
-        })
+        };
+        if is_altered {
+            flaws.runs = self.unreadable::<RunReport>("report FROM runs")?;
+            flaws.counted = self.unreadable::<Vec<Option<u32>>>("by_id FROM counted")?;
+        }
+        Ok(flaws)
+    }
+
+    /// The rows in which a `column` of some table is not the JSON of a `T`.
+    fn unreadable<T: DeserializeOwned>(&self, column: &str) -> Result<Vec<i64>> {
+        let rows = self.all(&format!("SELECT rowid, {column}"), |row| {
+            let text = row.get_ref(1)?.as_str();
+            let is_sound = text.is_ok_and(|it| serde_json::from_str::<T>(it).is_ok());
+            Ok((!is_sound).then_some(row.get(0)?))
+        })?;
+        Ok(rows.into_iter().flatten().collect())
     }
 
     fn digest(&self) -> Result<String> {
@@ -199,25 +227,27 @@ impl History {
                 flaws.rows()
             ))
         })?;
+        self.ask_for_damaged(&into, flaws)?;
+        into.run_count()
+    }
+
+    /// Has the rovers send again the records that a merge has left out for their `flaws`, and any that is still damaged.
+    fn ask_for_damaged(&self, into: &History, flaws: &Flaws) -> Result<()> {
         let lacking = format!(
             "SELECT station, min(run) FROM source.records WHERE rowid IN ({}) AND (station, id) NOT IN
                  (SELECT station, id FROM main.records) GROUP BY station",
             flaws.rows()
         );
-        let damaged = Flaws {
-            records: into.damaged_records()?,
-            ..own
-        };
         let damaged = format!(
             "SELECT station, min(run) FROM main.records WHERE rowid IN ({}) GROUP BY station",
-            damaged.rows()
+            listed(&into.damaged_records()?)
         );
         for sql in [lacking, damaged].iter().filter(|_| self.version >= 2) {
             for (station, run) in into.all(sql, |it| Ok((it.get(0)?, it.get(1)?)))? {
                 into.write(|| into.ask_again(station, run))?;
             }
         }
-        into.run_count()
+        Ok(())
     }
 
     fn replace_backup(&self, path: &Path, flaws: &Flaws) -> Result<usize> {
@@ -249,6 +279,9 @@ impl History {
         drop(file);
         let into = History::connect(draft, Purpose::Backup)?;
         self.add_to(&into, flaws, |_| Ok(()))?;
+        if !flaws.records.is_empty() {
+            self.ask_for_damaged(&into, flaws)?;
+        }
         into.write_aside(|| {
             if self.is_newer_than(&into)? {
                 into.remove_note(ZONE)?;
@@ -283,15 +316,24 @@ impl History {
         into.execute("ATTACH ? AS source", [uri(&self.path, Purpose::Reading)])?;
         into.write(|| {
             into.claim(&fleet)?;
-            let console = if self.is_newer_than(into)? { "REPLACE" } else { "IGNORE" };
-            let note = console::NOTE;
             into.database.execute_batch(&format!(
-                "INSERT INTO main.runs SELECT * FROM source.runs WHERE json_valid(report) {KEEP_BEST_RUN};
+                "INSERT INTO main.runs SELECT * FROM source.runs WHERE json_valid(report) AND rowid NOT IN ({}) {KEEP_BEST_RUN};
                  INSERT INTO main.seasons SELECT * FROM source.seasons WHERE true {KEEP_LONGEST_SEASON};
-                 INSERT OR IGNORE INTO main.counted SELECT * FROM source.counted WHERE json_valid(by_id);
-                 INSERT OR IGNORE INTO main.notes SELECT * FROM source.notes WHERE name = '{ZONE}';
-                 INSERT OR {console} INTO main.notes SELECT * FROM source.notes WHERE name = '{note}' AND json_valid(json);"
+                 INSERT OR IGNORE INTO main.counted SELECT * FROM source.counted WHERE json_valid(by_id) AND rowid NOT IN ({});",
+                listed(&flaws.runs),
+                listed(&flaws.counted)
             ))?;
+            let copy_note = |name, rule| {
+                let sql = format!("INSERT OR {rule} INTO main.notes SELECT * FROM source.notes WHERE name = ?");
+                into.execute(&sql, [name])
+            };
+            if self.zone().is_ok() {
+                copy_note(ZONE, "IGNORE")?;
+            }
+            if self.note::<Console>(console::NOTE).is_ok() {
+                let is_newer = self.is_newer_than(into)?;
+                copy_note(console::NOTE, if is_newer { "REPLACE" } else { "IGNORE" })?;
+            }
             if self.version >= 2 {
                 prepare(into)?;
                 // An assembler has the points by which the records from before version 3 get their links.
@@ -306,11 +348,12 @@ impl History {
                 ))?;
             }
             if self.version >= 3 {
+                // A claim that names no camp may be of another broker under the same address.
                 into.database.execute_batch(
                     "INSERT OR IGNORE INTO main.links SELECT * FROM source.links
                          WHERE (station, id) IN (SELECT station, id FROM main.records);
                      INSERT OR IGNORE INTO main.gaps SELECT * FROM source.gaps;
-                     INSERT OR IGNORE INTO main.published SELECT * FROM source.published;",
+                     INSERT OR IGNORE INTO main.published SELECT * FROM source.published WHERE broker NOT LIKE 'records/%';",
                 )?;
             }
             if self.version == 2 {

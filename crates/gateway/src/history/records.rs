@@ -222,6 +222,16 @@ impl History {
             .map(drop)
     }
 
+    /// Takes the claims that were saved under a broker's `address` alone for its own camp's.
+    pub(crate) fn rename_broker(&self, address: &str, name: &str) -> Result<()> {
+        let sql = "SELECT 1 FROM published WHERE broker = ?";
+        if self.first(sql, [address], |_| Ok(()))?.is_some() {
+            let sql = "UPDATE OR REPLACE published SET broker = ?2 WHERE broker = ?1";
+            self.write_aside(|| self.execute(sql, [address, name]).map(drop))?;
+        }
+        Ok(())
+    }
+
     /// Up to 0.15.0 a gateway kept only the `last` record of each rover that it had published, and had passed all before.
     pub(crate) fn add_old_mark(&self, broker: &str, station: StationId, last: &Mark) -> Result<()> {
         let (run, rule) = match self.record(station, &last.id)? {

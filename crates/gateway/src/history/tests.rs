@@ -172,6 +172,67 @@ fn a_damaged_record_is_not_published_and_a_restore_mends_it() -> Result<()> {
 }
 
 #[test]
+fn a_row_that_a_wrong_bit_has_made_unreadable_costs_a_restore_only_that_row() -> Result<()> {
+    for text in [
+        "order\":",
+        "role\":",
+        "status\":",
+        "null,1]",
+        "-01-10\"",
+        "UTC",
+    ] {
+        let disk = Disk::new();
+        let history = disk.history("history")?;
+        history.put("a", 1, [0, 1])?;
+        history.commit(0, NOON, 7, json!([help(0)]))?;
+        history.rows(0)?;
+        history.add_station(0, &from_value(json!({"station": 1, "role": "rover"}))?)?;
+        history.set_zone(&TimeZone::UTC)?;
+        history.set_note("console", &json!({"last_run": 0, "today": "2027-01-10"}))?;
+        history.back_up(&disk.path("backup"))?;
+        disk.flip("backup", text)?;
+        let backup = History::open(&disk.path("backup"))?;
+        assert!(
+            backup
+                .restore(&disk.path("new"), disk.0.path())?
+                .damage
+                .is_some()
+        );
+        let new = disk.history("new")?;
+        assert_eq!(new.record_counts(0)?, [(1, 1)], "{text}");
+        new.zone()?;
+        new.note::<Console>("console")?;
+        new.counted("tally", 0)?;
+        // A sound copy then mends it.
+        history.restore(&disk.path("new"), disk.0.path())?;
+        assert_eq!(
+            (new.days()?, new.messages()?.len()),
+            (history.days()?, 1),
+            "{text}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_leaves_a_damaged_record_out_asks_for_it_again() -> Result<()> {
+    let disk = Disk::new();
+    for (key, point) in [("a", 1), ("b", 2), ("c", 3)] {
+        disk.history("history")?
+            .put(key, point, [point - 1, point])?;
+    }
+    disk.flip("history", "granite b")?;
+    let backup = disk.history("history")?.back_up(&disk.path("backup"))?;
+    assert!(backup.damage.is_some());
+    History::open(&disk.path("backup"))?.restore(&disk.path("new"), disk.0.path())?;
+    let new = disk.history("new")?;
+    // With a later record's link, it would tell the rover that it has all.
+    let links = [1, 2, 3].map(|it| new.link(1, it).unwrap().is_some());
+    assert_eq!(links, [true, false, false]);
+    Ok(())
+}
+
+#[test]
 fn a_merge_hides_no_message_clearing_rover_or_zone() -> Result<()> {
     let disk = Disk::new();
     let [first, stale] = [disk.history("first")?, disk.history("stale")?];
@@ -314,6 +375,10 @@ fn no_backup_on_the_history_s_own_disk_lets_rovers_forget() -> Result<()> {
         .caveat
         .is_none();
     assert_eq!(history.backed_up()?, is_elsewhere.then_some(7));
+    // A backup of a backup leaves its source as it was.
+    let before = fs::read(disk.path("backup"))?;
+    History::open(&disk.path("backup"))?.back_up(&other.path().join("second"))?;
+    assert!(fs::read(disk.path("backup"))? == before);
     Ok(())
 }
 
