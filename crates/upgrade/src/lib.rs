@@ -1,6 +1,6 @@
 //! Converts the stores, rosters and announcements of earlier releases into today's formats.
 //!
-//! It reads the files whole and writes nothing, so a conversion that is cut short is only done again.
+//! It reads files whole and writes nothing, so a conversion that is cut short is only done again.
 //! Formats 1 to 4 first become format 5. The ledger then becomes the head of a log and its pending
 //! inputs, and each earlier input gets the fate that the store's outcomes prove, or `unknown`.
 //! Every earlier format then goes through [`to_format_13`].
@@ -17,6 +17,7 @@ mod inputs;
 mod keys;
 mod ledger;
 mod opening;
+mod operator_history;
 mod outcome;
 mod period;
 mod records;
@@ -35,6 +36,7 @@ pub use format_13::marks::{Traces, first_mark};
 pub use format_13::to_format_13;
 use head::Head;
 use keys::Takings;
+pub use operator_history::{PastEpoch, past_epochs};
 pub use period::state_timetable;
 pub use records::SNAPSHOT;
 use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};

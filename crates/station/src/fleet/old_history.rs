@@ -1,13 +1,12 @@
-//! Reads the `history` that releases 0.4.0 to 0.14.0 kept of every epoch, to fill the first [`Ledger`].
+//! Fills the first [`Ledger`] from the epochs that an earlier release listed.
 //!
 //! [`Ledger`]: super::ledger::Ledger
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use quiet_mesh_core::{Calendar, LEAVES, Role};
-use serde_json::Value;
+use quiet_mesh_upgrade::past_epochs;
 
 use super::given::Given;
 use super::identity::parse_roster;
@@ -30,26 +29,15 @@ struct Record {
     place: PathBuf,
 }
 
-impl Record {
-    /// None for a line that is torn, or is no epoch's.
-    fn parse(line: &str) -> Option<Self> {
-        let mut json = Value::Object(serde_json::from_str(line).ok()?);
-        Some(Record {
-            roster: parse_roster(json.get_mut("roster")?.take()).ok()?,
-            calendar: serde_json::from_value(json["calendar"].take()).ok()?,
-            place: json["place"].as_str()?.into(),
-        })
-    }
-}
-
 impl OldHistory {
     pub fn read<'a>(folders: impl Iterator<Item = &'a Path>) -> Self {
-        let files = folders.flat_map(|it| ["history", "history-link"].map(|name| it.join(name)));
-        let texts = files.filter_map(|it| fs::read(it).ok());
-        let texts = Vec::from_iter(texts.map(|it| String::from_utf8_lossy(&it).into_owned()));
-        // Every folder repeats every line.
-        let lines = std::collections::BTreeSet::from_iter(texts.iter().flat_map(|it| it.lines()));
-        let records = lines.into_iter().filter_map(Record::parse);
+        let records = past_epochs(folders).into_iter().filter_map(|it| {
+            Some(Record {
+                roster: parse_roster(it.roster).ok()?,
+                calendar: it.calendar,
+                place: it.place,
+            })
+        });
         OldHistory {
             records: (records.map(|it| ((it.roster.issued_ms, it.roster.epoch), it))).collect(),
         }
