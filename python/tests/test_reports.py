@@ -7,6 +7,7 @@ import random
 import resource
 import shutil
 import sqlite3
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -300,6 +301,19 @@ def test_a_commit_that_a_full_card_does_not_take_holds_up_no_urgent_message(
     camp.run(order)
     until(lambda: camp.play() and urgent(camp, url) == ["hurt"])
     assert json.loads(camp.run(f"result {ROVER} --run 2 --json", code=None))["status"] == "pending"
+
+
+def test_a_backup_in_memory_lets_no_rover_forget(
+    fenced: Camp, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    crew = fenced.subscribe()
+    fenced.gateway(KEYED)
+    publish(fenced, crew, "a")
+    monkeypatch.delenv("QUIET_MESH_SCRATCH")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        fenced.run(f"backup {ROVER} {memory}/backup")
+    history = sqlite3.connect(f"{ROVER}/gateway/history.sqlite", timeout=150)
+    assert not history.execute("SELECT * FROM notes WHERE name = 'backed-up'").fetchall()
 
 
 def test_a_camp_publishes_what_another_has_only_given_its_own_broker(fenced: Camp) -> None:

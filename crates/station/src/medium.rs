@@ -65,7 +65,12 @@ impl Folder {
         self.check_paths_last(&self.parts())
     }
 
-    /// The same for any `paths` that hold what is saved for this station.
+    /// What a `copy` of this station's data would be on, if a reboot would lose it.
+    pub fn volatile_medium_of(&self, copy: &Path) -> Option<String> {
+        volatile_medium(copy, MAX_LAYERS).filter(|_| !self.is_scratch())
+    }
+
+    /// Fails unless a reboot keeps these `paths`, which hold what is saved for this station.
     pub fn check_paths_last(&self, paths: &[PathBuf]) -> Result<()> {
         if self.is_scratch() {
             return Ok(());

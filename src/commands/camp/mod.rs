@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::Timestamp;
 use quiet_mesh_gateway::console::{Console, lines};
 use quiet_mesh_gateway::history::{History, Merged};
+use quiet_mesh_station::Folder;
 
 use crate::commands::terminal::{counted, print, quoted};
 
@@ -67,10 +68,10 @@ impl Command {
                     file.display(),
                     file.join("camp.sqlite").display()
                 );
-                tell(
-                    &file,
-                    History::open(&History::locate(&folder))?.back_up(&file)?,
-                )
+                let volatile =
+                    Folder::new(&folder).volatile_medium_of(&std::path::absolute(&file)?);
+                let history = History::open(&History::locate(&folder))?;
+                tell(&file, history.back_up_on(&file, volatile.as_deref())?)
             }
             Command::Restore(Copy { folder, file }) => {
                 ensure!(folder.is_dir(), "{} is no folder", folder.display());

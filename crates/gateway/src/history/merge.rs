@@ -78,6 +78,11 @@ fn listed(rows: &[i64]) -> String {
 impl History {
     /// Adds all that it has to the backup at `path`, which is made if there is none.
     pub fn back_up(&self, path: &Path) -> Result<Merged> {
+        self.back_up_on(path, None)
+    }
+
+    /// The same where that may be on a `volatile` medium, which is no second copy.
+    pub fn back_up_on(&self, path: &Path, volatile: Option<&str>) -> Result<Merged> {
         let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let (folder, name) = (path.with_file_name(""), path.display());
         let last_window: Option<Run> = self.windows()?.pop();
@@ -91,7 +96,11 @@ impl History {
         };
         // A backup tells no rover anything, and a note would not match its digest.
         let is_live = self.note::<String>(DIGEST).is_ok_and(|it| it.is_none());
-        let caveat = if path.metadata()?.dev() == self.path.metadata()?.dev() {
+        let caveat = if let Some(medium) = volatile {
+            Some(format!(
+                "{name} is on {medium}, so a reboot loses it, and the rovers keep their records"
+            ))
+        } else if path.metadata()?.dev() == self.path.metadata()?.dev() {
             Some(format!(
                 "{name} is on the same file system as the history, so one disk's loss takes both: is the drive mounted?"
             ))
