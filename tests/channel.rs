@@ -3,10 +3,11 @@
 mod common;
 
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use common::Scratch;
 use common::process::Process;
+use quiet_mesh_station::{Folder, read_history};
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
@@ -145,16 +146,21 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
     std::fs::write(settings, text.replace("period_s = 600", "period_s = 3")).unwrap();
     shell.run("provision mesh --out fleet");
     let hold = if clock == "virtual" { " --hold" } else { "" };
-    let start = |fleet: &str| {
+    let start = |fleet: &str, options: &str| {
         let folders = (0..).map(|id| format!("{fleet}/station-{id}"));
         let folders = folders.take_while(|it| shell.0.join(it).exists());
         let lines = folders.map(|it| format!("station {it} --channel air"));
-        let channel = format!("channel mesh --dir air --clock {clock}{hold}");
+        let channel = format!("channel mesh --dir air --clock {clock}{hold}{options}");
         Vec::from_iter(lines.chain([channel]).map(|line| shell.spawn(&line)))
     };
     let run_of = |status: &Value| status["time"]["At"]["run"].as_u64();
+    let last_timed = |fleet: &str, id: usize| {
+        let folder = Folder::of(&shell.0.join(fleet), id as u16);
+        let saved = read_history(&folder, &Default::default(), 0).ok()?.runs;
+        (saved.iter().rev()).find_map(|it| Some((it.run, SystemTime::from(it.started_at?))))
+    };
     let play = |runs| {
-        let processes = start("fleet");
+        let processes = start("fleet", "");
         let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
         let last = run_of(&status).map_or(0, |it| it + 1) + runs;
         if clock == "virtual" {
@@ -168,6 +174,8 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
                     .as_str()
                     .is_some_and(is_over)
             });
+            // An abort is told before it is saved, and only a saved run shows an image the time.
+            wait_until(|| last_timed("fleet", id).is_some());
         }
         drop(processes);
         last
@@ -180,7 +188,13 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
     if has_channel_image {
         shell.0.copy("air-image", "air");
     }
-    let _processes = start("image");
+    // A busy rover times a run late, and nothing but that record can tell the channel that the last has begun.
+    for (run, start) in (0..ROVERS).flat_map(|id| last_timed("image", id)) {
+        let begun = start + Duration::from_millis(3000 * (last - run) + 100);
+        wait_until(|| clock == "virtual" || SystemTime::now() > begun);
+    }
+    // A station that is slow to start is not to be taken for one that is off.
+    let _processes = start("image", " --patience 120");
     let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
     assert!(run_of(&status) >= Some(last), "run {last} is played again");
     let line = format!("result image/station-0 --run {last} --json");

@@ -89,6 +89,18 @@ impl DiskStore {
         Ok(ended)
     }
 
+    /// The last run up to `last` whose start the station has timed, and when that was. A run that it slept through
+    /// has a note with no time.
+    pub(crate) fn last_start(&self, last: Run) -> Option<(Run, Timestamp)> {
+        let (run, note) = self.last_note(0..=last).ok()??;
+        let earlier = || {
+            let runs = self.ended_runs(0..=run).ok()?.into_iter().rev();
+            let mut notes = runs.filter_map(|it| self.last_note(it..=it).ok()?);
+            notes.find_map(|(run, note)| Some((run, note.started_at?)))
+        };
+        note.started_at.map(|at| (run, at)).or_else(earlier)
+    }
+
     /// The last of `runs` that has a note, and that note.
     pub(crate) fn last_note(
         &self,

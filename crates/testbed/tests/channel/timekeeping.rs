@@ -198,6 +198,28 @@ fn a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers() {
 }
 
 #[test]
+fn a_station_that_has_timed_no_run_is_told_no_old_time_for_coming_first() {
+    let (started, mut config) = (Instant::now(), real_config());
+    config.patience = Duration::from_secs(120);
+    let mut channel = Running::start(&config);
+    // It takes most of the roster to show the channel that the fleet has run.
+    let first = Vec::from_iter((0..8).map(|id| timed(&config, id, every(20), None)));
+    quiet_mesh_testing::wait_until(|| channel.status().time >= deadline(0));
+    let began = Some(started - Duration::from_secs(103));
+    let _others = Vec::from_iter((8..STATIONS).map(|id| timed(&config, id, every(20), began)));
+    assert!(first[0].first_told(at(0, 0)).0 >= deadline(5));
+}
+
+#[test]
+fn a_clock_that_the_stations_reckon_to_be_in_mid_run_plays_no_more_of_that_run() {
+    let config = real_config();
+    let _channel = Running::start(&config);
+    let began = Some(Instant::now() - Duration::from_millis(40_100));
+    let stations = Vec::from_iter((0..STATIONS).map(|id| timed(&config, id, every(20), began)));
+    assert!(stations[0].first_told(at(1, 0)).0 >= deadline(2));
+}
+
+#[test]
 fn a_lost_clock_that_too_few_have_played_still_goes_by_the_others_computers() {
     let (started, mut config) = (Instant::now(), real_config());
     config.patience = Duration::from_millis(300);

@@ -250,11 +250,19 @@ impl Conductor {
             return Ok(());
         }
         airs.resize(airs.len() + self.awaited_stations(), None);
-        let air = reached_by_most(airs).flatten();
+        let (air, before) = (reached_by_most(airs).flatten(), self.time.run());
         if air > self.running_air() {
             self.set_pace(air);
             self.heartbeat = false;
             self.skip_what_is_past(calendar)?;
+            // A busy station times a run late, so this one may be over, and may have been played.
+            let reckoned = air.map(|it| calendar.reading_at(it));
+            if let Some(now) = reckoned.filter(|&it| !calendar.is_idle(it) && it.run() > before) {
+                self.finish_blocks()?;
+                self.skip_to(calendar.deadline(now))?;
+                self.keep_deadline_back(calendar);
+                self.rejoin_everyone();
+            }
         }
         Ok(())
     }
@@ -351,7 +359,10 @@ impl Conductor {
     pub fn is_sure_of_time(&self) -> bool {
         let own = self.running_air().map(|air| air + STALL);
         let awaits_any = || self.awaited_stations() > 0 || self.awaits_shards();
-        let may_leap = self.reckonings().any(|air| Some(air) > own) && awaits_any();
+        // A relay reckons nothing, and nor does a rover that has timed no run. Those that do may be yet to come.
+        let is_resuming = self.time.run().is_some() && !self.has_attached_any();
+        let is_untimed = is_resuming && self.guess.is_some() && self.reckonings().next().is_none();
+        let may_leap = (is_untimed || self.reckonings().any(|air| Some(air) > own)) && awaits_any();
         self.listens_until.is_none() && self.pace.has_come(self.silent_until) && !may_leap
     }
 
