@@ -5,9 +5,9 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::Snapshot;
 use super::entry::{Standing, bid_field};
 use super::orders::{Content, Letter, Note};
+use super::{Page, Snapshot};
 use crate::{Fleet, LEARNABLE_RUNS, Run, RunCount, StationId, quorum_of};
 
 /// The most dispatches that wait in the snapshot for their senders or addressees.
@@ -310,6 +310,38 @@ impl Snapshot {
     pub(super) fn admits(&self, from: StationId, letter: &Letter) -> bool {
         (self.dispatches_of(from, letter.content()))
             .all(|it| matches!(it.stage, Stage::Counting(_)) || it.is_before(letter.urgent_since()))
+    }
+
+    /// Whether [`admits`](Self::admits) says of this `letter` what it said in the earlier run of `page`, once these
+    /// dispatches, which that run began with, have [taken](Self::confirm) its `entries` again. That reads the rows,
+    /// which may since have been written over. The roster must be the same.
+    pub(super) fn admits_as_then(
+        &self,
+        fleet: &Fleet,
+        (from, letter): &(StationId, Letter),
+        page: Page,
+        entries: &[(StationId, Standing)],
+    ) -> bool {
+        let has_entered = |id| entries.iter().any(|it| it.0 == id);
+        // The quorum of an order to all leaves out the added rovers that have yet to come.
+        let has_come_as_then = |id| match self.last_heard(fleet, id) {
+            Some(run) => run <= page.run || fleet.joined(id) == 0 || has_entered(id),
+            None => fleet.joined(id) <= page.epoch,
+        };
+        let fares_alike = |it: &Dispatch| match (&it.stage, it.to) {
+            _ if it.is_before(letter.urgent_since()) => true,
+            // An absent addressee is awaited by its row and by the order's age.
+            (Stage::Carried, Some(to)) => has_entered(to),
+            (Stage::Carried | Stage::Counting(_), _) => fleet.link().ids().all(has_come_as_then),
+            // A later epoch may rest, and so keep the receipt for longer.
+            (Stage::Arrived { .. }, Some(_)) => page.epoch == fleet.epoch(),
+            _ => true,
+        };
+        // With less room, other orders bear on which is forgotten.
+        let withdrawals = self.dispatches.iter().filter(|it| it.is_withdrawal());
+        self.dispatches.len() < MAX_RECEIPTS
+            && withdrawals.count() <= MAX_WITHDRAWALS
+            && self.dispatches_of(*from, letter.content()).all(fares_alike)
     }
 
     /// Takes a letter that `run` has carried.

@@ -169,7 +169,20 @@ impl Snapshot {
         }
         let steps = arrears.earlier.iter().map(|it| &it.0).chain(&arrears.own);
         self.note_idle(fleet, steps.map(|it| (it.after, it.follows)));
-        for (receipts, owed) in &arrears.earlier {
+        for (nth, (receipts, owed)) in arrears.earlier.iter().enumerate() {
+            let found = unread.iter().find(|it| it.page.run == owed.run);
+            // Dispatches are replayed on later rows. Only the first step begins with those that its run had, so in
+            // any other a letter is sure to fare alike only if it has never had one.
+            let first =
+                found.filter(|it| !IS_SMALL && nth == 0 && it.has_roster(fleet, &owed.members));
+            let fares_alike = |it: &(_, Letter)| {
+                !dispatched.contains(&(it.0, it.1.content()))
+                    || first.is_some_and(|own| {
+                        self.admits_as_then(fleet, it, own.page, &receipts.standings)
+                    })
+            };
+            // An algorithm's own state may rest on orders or on absent rovers, and each later result on that state.
+            let is_exact = are_states_exact && owed.letters.iter().all(fares_alike);
             begin(self, owed.season, Some(receipts));
             let rows = self.rows.clone();
             for (&id, input) in owed.members.iter().zip(owed.inputs.chunks(fields.len())) {
@@ -177,12 +190,7 @@ impl Snapshot {
                 (row.name.run, row.values) = (Some(owed.run), rearranged(input, &places));
                 self.rows.set(id, row);
             }
-            // Its dispatches are replayed on later rows, so only a letter that has never had one is sure to fare alike.
-            let is_new = |(from, it): &(_, Letter)| !dispatched.contains(&(*from, it.content()));
-            let found = unread.iter().find(|it| it.page.run == owed.run);
             let absences = found.filter(|it| it.uncovered.is_none());
-            // An algorithm's own state may rest on orders or on absent rovers, and each later result on that state.
-            let is_exact = are_states_exact && owed.letters.iter().all(is_new);
             are_states_exact = is_exact && absences.is_some() || has_only_census;
             let carried = (&owed.letters[..], &owed.notes[..]);
             let step = |on: &mut Snapshot, absences: Option<&Absences>| {

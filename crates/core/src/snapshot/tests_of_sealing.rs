@@ -26,7 +26,7 @@ struct Table {
     rovers: Vec<(Option<Arc<Snapshot>>, u32)>,
     /// Whether no state reaches the replica.
     loses_states: bool,
-    /// Whether each rover sends one order to all again and again.
+    /// Whether each rover sends one order again and again. Those with even ids send it to all.
     repeats_orders: bool,
     /// The length of a proposal.
     len: usize,
@@ -115,10 +115,14 @@ impl Table {
             id: OrderId::of_key(&format!("{}", draw_of_order.unwrap_or(0))),
             given: Default::default(),
             terms: orders::Terms::Open,
-            to: draw_of_order.map(|it| (it % self.rovers.len() as u64) as StationId),
+            to: (draw_of_order.or((id % 2 == 1).then_some(u64::from(id) + 3)))
+                .map(|it| (it % self.rovers.len() as u64) as StationId),
             text: "go".repeat(1 + self.secret as usize % 2),
         };
-        let every = Run::max(20, self.rovers.len() as Run / 2);
+        let every = match self.repeats_orders {
+            true => 5,
+            false => Run::max(20, self.rovers.len() as Run / 2),
+        };
         let field = bid_field(&self.fleet).filter(|_| Run::from(id) % every == run % every);
         let bundle = field
             .and_then(|_| Bundle::fill(&self.fleet, [(run, Item::Letter(&letter))].into_iter()));
@@ -1083,13 +1087,66 @@ fn a_rover_whose_snapshot_lacks_a_row_of_that_shift_tells_no_result() {
 }
 
 #[test]
+fn an_unread_run_that_repeated_an_order_has_a_result_also_at_the_end_of_a_season() {
+    for is_last_of_season in [false, true] {
+        let (names, is_up) = (&["census", "orders"], |id| id == 0);
+        let table = &mut Table::new(12, names, 0);
+        table.repeats_orders = true;
+        (0..20).for_each(|_| _ = table.try_play(is_up));
+        let decision = table.play_unread(is_up);
+        assert_eq!(Letter::all_in(&decision).len(), 1);
+        if is_last_of_season {
+            table.change(vec![Role::Rover; 12], names, true);
+        }
+        assert_eq!(table.brought(is_up), [(20, decision)]);
+    }
+}
+
+#[test]
+fn the_result_of_a_run_with_repeats_is_exact_or_is_not_told() {
+    let (mut owed, mut told) = (0, 0);
+    for seed in 0..100 {
+        let (names, rng) = (&["census", "orders"], &mut SmallRng::seed_from_u64(seed));
+        let (table, mut roles) = (&mut Table::new(8, names, seed), vec![Role::Rover; 8]);
+        table.repeats_orders = true;
+        let mut unread = BTreeMap::new();
+        for _ in 0..60 {
+            if rng.random_bool(0.1) {
+                roles[rng.random_range(5..8)] = Role::Retired;
+                table.change(roles.clone(), names, rng.random());
+            }
+            let up = rng.random::<u8>() & rng.random::<u8>() | 1 << rng.random_range(0..4);
+            let is_up = |id| up >> id & 1 == 1;
+            table.loses_states = rng.random_bool(0.1);
+            for (run, decision) in table.brought(is_up) {
+                if let Some((own, is_told)) = unread.get_mut(&run) {
+                    assert_eq!(decision, *own, "seed {seed}, run {run}");
+                    *is_told = true;
+                }
+            }
+            match rng.random_bool(0.7) {
+                true => _ = table.try_play(is_up),
+                false => _ = unread.insert(table.run, (table.play_unread(is_up), false)),
+            }
+        }
+        unread.retain(|_, it| !Letter::all_in(&it.0).is_empty());
+        owed += unread.len();
+        told += unread.values().filter(|it| it.1).count();
+    }
+    println!("{told} of {owed}");
+    assert!(2 * told > owed, "{told} of {owed}");
+}
+
+/// The state of the run before arrives only with the next, so the receipts are no longer those that the run had.
+#[test]
 #[should_panic(expected = "it is given up")]
-fn known_issue_an_unread_run_that_repeated_an_order_has_a_result() {
-    let table = &mut Table::new(12, &["census", "orders"], 0);
-    table.repeats_orders = true;
-    (0..20).for_each(|_| _ = table.try_play(|id| id == 0));
-    table.play_unread(|id| id == 0);
-    assert_eq!(table.brought(|id| id == 0).len(), 1, "it is given up");
+fn known_issue_an_unread_run_with_orders_has_a_result_though_its_receipts_come_late() {
+    let (table, is_up) = (&mut Table::new(12, &["census", "orders"], 0), |id| id == 0);
+    (0..20).for_each(|_| _ = table.try_play(is_up));
+    table.loses_states = true;
+    table.play_unread(is_up);
+    table.loses_states = false;
+    assert_eq!(table.brought(is_up).len(), 1, "it is given up");
 }
 
 /// Each step waits for its rover's next turn, since only that can hand its state in.

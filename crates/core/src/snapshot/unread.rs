@@ -68,6 +68,12 @@ pub(super) struct Absences {
 }
 
 impl Absences {
+    /// Whether its run, which had these `members`, had the rovers that `fleet` has.
+    pub fn has_roster(&self, fleet: &Fleet, members: &[StationId]) -> bool {
+        self.excluded.len() + members.len() == fleet.rovers()
+            && (self.excluded.iter().chain(members)).all(|&id| fleet.is_rover(id))
+    }
+
     /// The same with the rows that it lacks, if the snapshot that a rover has `held` has them.
     pub fn completed(&self, fleet: &Fleet, held: &Snapshot) -> Option<Absences> {
         let (lacking, run) = (self.uncovered.as_ref()?, self.page.run);
