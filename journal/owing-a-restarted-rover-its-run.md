@@ -38,3 +38,23 @@ The search's storms still fall short: 39 of 43 such rovers are members with no f
 So with no fence nearly all lie beyond what a claim names. On a fence a third start fares no better than a sixth, and that is not traced.
 
 **Traced since.** In 100 fenced seeds, the rovers that missed a calm run beside a full claim had been through four starts or more with no commit, mostly because the whole fleet lost power again and again. The row's writer was the oldest of them, and the claim names the latest two. That cannot be mended in a fixed room: the drafter must tell each earlier start's salt from a copy's, which takes its 31 bits. To leave out starts that never heard an invitation would help a rover that is switched on and off out of reach, but not these, which were killed in mid-run. It was not built.
+
+## Naming the right starts
+
+The room is fixed, but the claim had spent it on the wrong starts. A start whose first entry came after the snapshot that this run builds on cannot have written the row. So a claim with too many starts waits for word of that snapshot, and leaves those out.
+On a fence the word is in the invitations, which name what the acceptors hold. With no fence it is in the other entries, and the rover enters in its last block. The drafter's rule is the same, so a wrong word costs only the run.
+
+| Which starts are named | No fence, 300 seeds, `one-speaker` | A fence, 160 seeds with `--own-entries --orders` |
+|---|---|---|
+| The latest | 218 of 238 | |
+| The oldest, or the row's writer and the latest, or mixes of those | 226 to 227 | |
+| The latest three before the snapshot | 234 | 171 of 196 |
+| **As many of those as really fit** | | 191 |
+
+The figures are members among the rovers that had started three times or more since a commit. Our wrong guess was that a fence's claim has room for two starts. Beside a lag and a term it often has room for one, and the invitations name the oldest acceptor's snapshot.
+
+**Cost.** Such a rover enters later in the run. Nothing changes in a frame or on the disk.
+
+**What stays.** More starts than fit may each have been counted, if each entered a run whose end the rover missed while the fleet went on. `known_issue_a_fifth_start_is_too` is that.
+
+**Test.** `rovers_are_members_at_once_however_often_the_whole_fleet_has_lost_power_in_mid_run`.

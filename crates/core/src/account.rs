@@ -9,6 +9,7 @@ use core::hash::{Hash, Hasher};
 use serde_json::Value;
 
 use crate::algorithms::{Values, places, rearranged};
+use crate::carrier::Base;
 use crate::chain::{Disk, Header};
 use crate::fleet::lengths::gossip::claimant_room;
 use crate::snapshot::entry::bid_field;
@@ -271,8 +272,8 @@ impl Account {
         (self.saver.steps()).any(|step| matches!(step, Step::Enter(it) if *it == run))
     }
 
-    /// What the rover brings to `run`, once the log has that.
-    pub fn enter(&mut self, run: Run) -> Option<(Entry, Option<Bundle>)> {
+    /// What the rover brings to `run`, once the log has that, and its claim knows enough of the `base`.
+    pub fn enter(&mut self, run: Run, base: impl Fn() -> Base) -> Option<(Entry, Option<Bundle>)> {
         self.saver.lineage.note_clock(run);
         if (self.outbox).note_doubt(self.in_touch.filter(|&it| Some(it) > self.committed)) {
             self.save_outbox_later();
@@ -290,7 +291,7 @@ impl Account {
         let caveat = (self.caveat(run)).or(sits_out.then_some(Caveat::Cramped));
         let committed = self.saver.head.committed.filter(|_| caveat.is_none());
         let mut entry = Entry {
-            claim: keeper.claim(run, &self.snapshot, committed),
+            claim: None,
             committed,
             snapshot: self.snapshot.version(fleet),
             caveat,
@@ -298,6 +299,7 @@ impl Account {
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
             makeup: keeper.makeup,
         };
+        entry = self.with_claim(entry, run, base)?;
         if let Some(Caveat::Behind(age)) = entry.caveat {
             entry.tell_idle_runs(fleet, age);
         }
@@ -317,12 +319,48 @@ impl Account {
         }
         // On a fence, what is left out must not depend on the values, so the row cipher sees to it.
         let has_values = fleet.fence().is_some()
-            || entry.make_room_for_claim(
-                fleet.fields(),
-                run,
-                claimant_room(fleet.timing().frame_len, fleet.fields().len()),
-            );
+            || entry.make_room_for_claim(fleet.fields(), run, self.gossip_room());
         Some((entry, bundle.filter(|_| has_values)))
+    }
+
+    /// The `entry` with any claim. If that has no room for every earlier start, it waits for word of the `base`, and
+    /// leaves out the starts that came after that, which cannot have written its row.
+    fn with_claim(&self, mut entry: Entry, run: Run, base: impl Fn() -> Base) -> Option<Entry> {
+        let (keeper, known) = (&self.saver.keeper, (&*self.snapshot, entry.committed));
+        let starts = keeper.earlier_starts(known.0, known.1);
+        let mut starts = &starts[..];
+        loop {
+            entry.claim = keeper.claim(run, known, starts);
+            let [latest, older @ ..] = starts else {
+                return Some(entry);
+            };
+            if older.is_empty() || self.starts_with_room(entry, run) == starts.len() {
+                return Some(entry);
+            }
+            match base() {
+                Base::Awaited => return None,
+                Base::Likely(it) if Some(latest.first) > it.max(self.snapshot.run()) => {
+                    starts = older
+                }
+                Base::Likely(_) => return Some(entry),
+            }
+        }
+    }
+
+    /// How many of the starts that the claim in `entry` names will reach the drafter.
+    fn starts_with_room(&self, mut entry: Entry, run: Run) -> usize {
+        match self.fleet.fence() {
+            Some(_) => {
+                _ = entry.shorten_claim_for_fence(&self.fleet, self.fleet.joined(self.id), run)
+            }
+            None => _ = entry.make_room_for_claim(self.fleet.fields(), run, self.gossip_room()),
+        }
+        let basis = entry.claim.and_then(|it| it.basis);
+        basis.map_or(0, |it| it.earlier.iter().flatten().count())
+    }
+
+    fn gossip_room(&self) -> usize {
+        claimant_room(self.fleet.timing().frame_len, self.fleet.fields().len())
     }
 
     /// What a rover's entry in `run` says of its disk.

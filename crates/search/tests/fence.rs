@@ -105,6 +105,51 @@ fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_snapshot() {
     world.assert_sound();
 }
 
+/// A seed of the search once played this, and no longer does.
+#[test]
+fn a_run_commits_whichever_relay_at_the_centre_alone_has_saved_the_last() {
+    let mut world = long_fence();
+    let full = quiet_mesh_sim::Disk::new(0, Some(quiet_mesh_sim::WriteFault::Lost));
+    let centre = world.relays()[..9].to_vec();
+    for holder in centre.clone() {
+        let others = || centre.iter().copied().filter(|&it| it != holder);
+        world.act_all(others().map(|id| Disk(id, full)));
+        assert_eq!(aborting(&mut world), [0; 0]);
+        world.act_all(others().map(Crash));
+        world.heal();
+        assert_eq!(aborting(&mut world), [0; 0], "{holder}");
+    }
+    world.assert_sound();
+}
+
+#[test]
+fn rovers_are_members_at_once_however_often_the_whole_fleet_has_lost_power_in_mid_run() {
+    let mut world = world(0, 1);
+    let timing = world.sim().fleet().timing().clone();
+    let start_of = |kind| {
+        (0..)
+            .find(|&it| timing.block_at(it).unwrap().kind == kind)
+            .unwrap()
+    };
+    // The first of these runs counts each rover, and none hears that.
+    let cuts = [PhaseKind::Spread]
+        .into_iter()
+        .chain([PhaseKind::Gather; 6]);
+    world.act_all((0..ROVERS).flat_map(|id| [Crash(id), Start(id)]));
+    for kind in cuts {
+        world.play_to(start_of(kind));
+        world.act_all((0..ROVERS).map(Crash));
+        if kind == PhaseKind::Gather {
+            world.act_all(world.relays().to_vec().into_iter().map(Crash));
+        }
+        world.play_run();
+        world.heal();
+    }
+    let run = world.play_run();
+    assert_eq!(world.sim()[0].decision(run).unwrap().excluded, [0; 0]);
+    world.assert_sound();
+}
+
 #[test]
 fn a_fleet_that_is_mostly_parked_has_room_for_its_widest_tallies() {
     let mut world: World = World::new(&fenced(130, 100, 12_000.0, 1));

@@ -54,6 +54,15 @@ impl Command {
     }
 }
 
+/// What a rover has heard of the snapshot that the run under way builds on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Base {
+    /// Word of it may still come in time for the rover's entry.
+    Awaited,
+    /// It is likely to be of this run, or else the rover's own.
+    Likely(Option<Run>),
+}
+
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Progress {
@@ -133,6 +142,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// Whether a rover has yet to enter, and still may.
     fn takes_own_entry(&self) -> bool;
+
+    /// It only guides a claim that has too many starts to name, so no answer rests on it.
+    fn base(&self) -> Base;
 
     fn enter(&mut self, entry: Entry, bundle: Option<Bundle>);
 

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 
 use super::{Event, Node, Worked};
 use crate::account::Decided;
+use crate::carrier::Base;
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Page, Proposal};
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
@@ -57,6 +58,10 @@ impl Node {
             return self.close();
         }
         self.awaits_beacon &= Some(slot) <= self.fleet.timing().last_slot_to_enter();
+        // An entry that has waited for the invitations must be in before the contest begins.
+        if (self.active()).is_some_and(|it| it.takes_own_entry() && it.base() != Base::Awaited) {
+            self.take_part();
+        }
         if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
             carrier.advance(slot);
             self.take_part();
@@ -91,7 +96,7 @@ impl Node {
             if as_voter && !account.saver.holds_up(Record::Endorsed) {
                 carrier.enter_as_voter(account.voter.fixed_disk(self.fleet.link(), run));
             }
-            if as_rover && let Some((entry, bundle)) = account.enter(run) {
+            if as_rover && let Some((entry, bundle)) = account.enter(run, || carrier.base()) {
                 carrier.enter(entry, bundle);
             }
         }

@@ -188,23 +188,35 @@ impl Standing {
     }
 }
 
+fn longest_row(fleet: &Fleet) -> usize {
+    (fleet.timetable()).map_or(fleet.sealed_lengths().longest_row, |it| {
+        it.load().longest_row
+    })
+}
+
+impl Entry {
+    /// Shortens its claim to the open part of a row, for hardware that `joined` in that epoch. Returns that part's bits.
+    pub fn shorten_claim_for_fence(&mut self, fleet: &Fleet, joined: u32, run: Run) -> usize {
+        let (lengths, age) = (fleet.sealed_lengths(), u64::from(fleet.epoch() - joined));
+        let age_bits = number_len(age, u32::BITS) * u32::from(tells_joining(fleet, self));
+        let room =
+            8 * (lengths.open + longest_row(fleet) - lengths.longest_row) - age_bits as usize;
+        self.shorten_claim(|it| it.full_bits(&[], run) <= room);
+        room
+    }
+}
+
 impl SealedEntry {
     /// Leaves out what a row of the `fleet` has no room for: earlier starts, and then the values.
     pub fn to_bytes(mut self, fleet: &Fleet, sealed: &Fleet, run: Run) -> Vec<u8> {
-        let lengths = fleet.sealed_lengths();
-        let least = lengths.longest_row;
-        let longest = fleet.timetable().map_or(least, |it| it.load().longest_row);
         let age = u64::from(fleet.epoch() - self.joined);
-        let age_bits = number_len(age, u32::BITS) * u32::from(tells_joining(fleet, &self.entry));
-        let room = 8 * (lengths.open + longest - least) - age_bits as usize;
-        self.entry
-            .shorten_claim(|it| it.full_bits(&[], run) <= room);
+        let room = (self.entry).shorten_claim_for_fence(fleet, self.joined, run);
         if matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
             (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
         }
         self.entry.shorten_lags(&[], run, room);
         let entry = self.entry.fitted(&[], run, room);
-        written(longest, |bits| {
+        written(longest_row(fleet), |bits| {
             entry.write_whole(&[], run, bits);
             if tells_joining(fleet, &entry) {
                 bits.put_number(age, u32::BITS);

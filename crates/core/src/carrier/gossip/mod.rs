@@ -108,6 +108,12 @@ impl Carrier for Gossiper {
         self.round.as_ref().is_some_and(Round::takes_own_entry)
     }
 
+    fn base(&self) -> super::Base {
+        self.round
+            .as_ref()
+            .map_or(super::Base::Awaited, Round::base)
+    }
+
     fn hold_command(&mut self, command: Option<Command>) {
         self.command = command;
     }

@@ -20,7 +20,7 @@ use super::spread::Text;
 use super::voices::Voices;
 use super::window::Window;
 use crate::basics::IS_SMALL;
-use crate::carrier::{Carrier, Progress};
+use crate::carrier::{Base, Carrier, Progress};
 use crate::chain::{Disk, Header};
 use crate::fence::frames::Sign;
 use crate::fence::timetable::{Stage, Timetable};
@@ -291,6 +291,19 @@ impl Carrier for Fenced {
         let is_early = |it: &Round| it.block.index < self.timetable.last(Stage::Contest);
         self.member.as_ref().is_some_and(|it| it.row.is_none())
             && (self.round.as_ref()).is_some_and(|it| it.may_enter && is_early(it))
+    }
+
+    fn base(&self) -> Base {
+        let holdings = self.player().and_then(|it| match it {
+            Player::Relay(it) => it.acceptors_holdings(),
+            Player::Rover(it) => it.acceptors_holdings(),
+        });
+        let is_listed =
+            |it: &Round| it.block.index >= self.timetable.first(Stage::Invitations).index;
+        match holdings.filter(|_| self.round.as_deref().is_some_and(is_listed)) {
+            Some(it) => Base::Likely((it.snapshot as u32).checked_sub(1).map(Run::from)),
+            None => Base::Awaited,
+        }
     }
 
     fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {

@@ -125,6 +125,13 @@ impl Hash for Step {
     }
 }
 
+/// An earlier start's claims, and the runs of the first and the last.
+pub(crate) struct EarlierStart {
+    salt: claim::Salt,
+    pub first: Run,
+    last: Run,
+}
+
 impl Keeper {
     pub fn new(fleet: Arc<Fleet>, id: StationId, mut log: Log, salt: u64, is_first: bool) -> Self {
         let is_used = log.len > 0 || log.followed.is_some();
@@ -192,8 +199,51 @@ impl Keeper {
         (is_logged && stint.epoch == self.fleet.epoch()).then_some(self.log.entry)
     }
 
-    /// Its claim in `run`, for an entry that names `snapshot` and the run that it has `committed`.
-    pub fn claim(&self, run: Run, snapshot: &Snapshot, committed: Option<Run>) -> Option<Claim> {
+    fn named_from(&self) -> Run {
+        match self.footing {
+            Footing::NotBefore(run) => run,
+            Footing::Sure | Footing::Unknown => 0,
+        }
+    }
+
+    /// Those that may have written its row, for all that the `snapshot` says, from the latest back.
+    pub fn earlier_starts(&self, snapshot: &Snapshot, committed: Option<Run>) -> Vec<EarlierStart> {
+        // A log that has no commit to begin from names none, or it would match any claim with that salt.
+        let is_owner = matches!(self.standing, Standing::Owner(..));
+        if is_owner || committed.is_none() && !self.log.is_new {
+            return Vec::new();
+        }
+        let (row, mut starts) = (snapshot.row(self.id).name, Vec::<EarlierStart>::new());
+        let may_count = |it: &&Stint| {
+            (Some(it.last) > snapshot.run() || it.wrote(row)) && it.first >= self.named_from()
+        };
+        for &Stint {
+            writer,
+            first,
+            last,
+            ..
+        } in self.log.stints.iter().rev().filter(may_count)
+        {
+            match (writer, starts.last_mut()) {
+                // A start has a stint for each epoch.
+                (Writer::Claim(salt), Some(later)) if later.salt == salt => later.first = first,
+                (Writer::Claim(salt), _) if writer != self.standing.writer() => {
+                    starts.push(EarlierStart { salt, first, last })
+                }
+                _ => {}
+            }
+        }
+        starts
+    }
+
+    /// Its claim in `run`, for an entry that names `snapshot` and the run that it has `committed`. It names the
+    /// latest of the `earlier` starts.
+    pub fn claim(
+        &self,
+        run: Run,
+        (snapshot, committed): (&Snapshot, Option<Run>),
+        earlier: &[EarlierStart],
+    ) -> Option<Claim> {
         let Standing::Claimant { salt, term, .. } = self.standing else {
             return None;
         };
@@ -201,29 +251,9 @@ impl Keeper {
         let owned = stints
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
-        let named_from = match self.footing {
-            Footing::NotBefore(run) => run,
-            Footing::Sure | Footing::Unknown => 0,
-        };
         let owned = owned.map(|it| it.last).max(self.entered_as_owner);
-        let owned = owned.filter(|_| named_from == 0);
+        let owned = owned.filter(|_| self.named_from() == 0);
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
-        // It names the earlier starts that may have been counted, for all the snapshot says.
-        // A log that has no commit to begin from names none, or it would match any claim with that salt.
-        let row = snapshot.row(self.id).name;
-        let may_count = |it: &&Stint| Some(it.last) > snapshot.run() || it.wrote(row);
-        let earlier = stints
-            .iter()
-            .rev()
-            .filter(may_count)
-            .filter(|it| it.first >= named_from)
-            .filter_map(|it| match it.writer {
-                Writer::Claim(other) if other != salt => Some((other, it.last)),
-                _ => None,
-            });
-        // A start has a stint for each epoch, and its last names them all.
-        let mut earlier = Vec::from_iter(earlier);
-        earlier.dedup_by_key(|it| it.0);
         let mut basis = Basis {
             is_owner: term.is_some(),
             owned: owned.map_or(0, |it| {
@@ -232,12 +262,11 @@ impl Keeper {
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier: Default::default(),
         };
-        if committed.is_some() || self.log.is_new {
-            basis.name_earlier(run, earlier.into_iter());
-        }
+        basis.name_earlier(run, earlier.iter().map(|it| (it.salt, it.last)));
         let runs = RUNS_BETWEEN_GAPS[usize::from(Some(self.log.last_due) > self.log.row.run)];
         let last_gap = self.log.gaps.last().and_then(|it| it.row.run);
-        let gives_way = !self.log.has(row) && last_gap.is_some_and(|it| run <= it + runs);
+        let gives_way = !self.log.has(snapshot.row(self.id).name)
+            && last_gap.is_some_and(|it| run <= it + runs);
         Some(Claim {
             salt,
             is_newcomer: self.is_newcomer(),

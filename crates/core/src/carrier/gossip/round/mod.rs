@@ -9,13 +9,13 @@ use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 
 use self::draft::{Draft, Occasion};
-use crate::carrier::Progress;
 use crate::carrier::gossip::ballots::{Ballot, Ballots};
 use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::election::Election;
 use crate::carrier::gossip::frames::{Layout, Name, Nomination, Stage, hint};
 use crate::carrier::gossip::neighbours::Neighbours;
 use crate::carrier::gossip::table::Table;
+use crate::carrier::{Base, Progress};
 use crate::snapshot::{Entry, Proposal, Snapshot};
 use crate::{Fleet, Keys, Run, Seal, Slot, StationId};
 
@@ -154,6 +154,19 @@ impl Round {
     pub fn takes_own_entry(&self) -> bool {
         let is_early = |slot| slot <= self.fleet.timing().entry_slot;
         !self.is_barred && self.entered.is_none() && self.slot.is_some_and(is_early)
+    }
+
+    /// The newest snapshot that the entries name, once the rover can wait for no more.
+    pub fn base(&self) -> Base {
+        let timing = self.fleet.timing();
+        let named = self.table.entries().filter_map(|it| it.1.snapshot);
+        match self
+            .slot
+            .is_some_and(|it| it + timing.block_slots > timing.entry_slot)
+        {
+            true => Base::Likely(named.max().map(|it| it.run)),
+            false => Base::Awaited,
+        }
     }
 
     pub fn enter(&mut self, entry: Entry) {
