@@ -44,7 +44,12 @@ A folder that was moved and one from a backup have the same bytes, and the fleet
 At first `bind` asked nothing if neither the folder nor the machine had changed. An independent test then unpacked backups in place, and undid a run. So it always asks.
 
 A later test noted that a bare `bind` in a script exits 0 and costs the vote until the next commit. We kept that. A failing exit would stop the scripts that bind after a restore, for which no vote is the right answer, and the command says what it has done and how to mend it.
-We also weighed noting the mark's change time at each clean stop, so that a `bind` of an untouched folder on its own machine would keep the vote. No real move is of that kind, and a snapshot of the file system that is rolled back looks the same.
+
+A script that binds at every start still stopped the fleet until every rover was on. So a clean stop now notes the boot, and the mark's inode and change time, which no program can set. With no answer, a folder that matches all three on its own machine stays as it is.
+A backup that is unpacked in place does not match. A file system that is rolled back within one boot does, and needs `--restored`, as the manual asks for any backup. We had first turned the note down for that reason.
+Test: `a_needless_bind_costs_no_vote_…`.
+
+A quorum that is copied to new folders, and bound with no answer, still waits. Those bytes are a backup's too.
 
 ## Forcing
 

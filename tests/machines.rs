@@ -7,6 +7,7 @@ use std::process::Command;
 use common::fleet::{play_through, start_fleet_as};
 use common::process::{Process, test_build};
 use common::{Scratch, json};
+use quiet_mesh_testing::wait_until;
 
 /// The program on the machine whose serial is in the file `serial`.
 fn on_machine() -> Command {
@@ -94,6 +95,58 @@ fn a_copied_folder_keeps_its_vote_only_if_the_operator_says_that_it_was_moved() 
     dir.copy("original", "fleet/station-0");
     let answers = ["", "", "--moved", "", "--restored", "--moved"].map(commits_after);
     assert_eq!(answers, [false, false, true, false, false, false]);
+}
+
+#[test]
+fn a_needless_bind_costs_no_vote_but_a_backup_that_is_unpacked_in_place_has_none() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet_as(test_build, dir, "");
+    play_through(dir, 0);
+    drop(processes.remove(3));
+    processes.remove(0).stop();
+    let mut runs = 1..;
+    let mut commits_after_bind = || {
+        let said = common::printed(dir, "bind fleet/station-0");
+        let station = Process::station(dir, 0);
+        let has_committed = play_through(dir, runs.next().unwrap())["status"] == "committed";
+        assert_eq!(said.contains("keeps its vote"), has_committed, "{said}");
+        station.stop();
+        has_committed
+    };
+    dir.copy("fleet/station-0", "backup");
+    assert!(commits_after_bind());
+    dir.copy("backup/.", "fleet/station-0");
+    assert_eq!([commits_after_bind(), commits_after_bind()], [false; 2]);
+}
+
+#[test]
+fn a_voter_that_loses_power_at_any_sync_of_its_first_start_has_a_mark() {
+    let dir = &Scratch::new();
+    common::printed(dir, "generate canyon --stations 4 --length 100 --out mesh");
+    common::printed(dir, "provision mesh --out fleet");
+    let voting = || dir.answer("status relay --json")["voting"].take();
+    let survives = |nth: &u32| {
+        drop(std::fs::remove_dir_all(dir.join("relay")));
+        dir.copy("fleet/station-4", "relay");
+        let line = "station relay --channel air";
+        let mut strace = Command::new("strace");
+        // The station is the child, so that it ends with this test.
+        strace.args([
+            "-D",
+            "-etrace=fsync",
+            &format!("-einject=fsync:signal=KILL:when={nth}"),
+        ]);
+        strace.arg(test_build().get_program());
+        let mut first = Process::start_as(strace, dir, line, "log");
+        wait_until(|| first.0.try_wait().unwrap().is_some() || !voting().is_null());
+        let has_survived = first.0.try_wait().unwrap().is_none();
+        drop(first);
+        let _second = Process::start(dir, line, "log");
+        wait_until(|| !voting().is_null());
+        assert_eq!(voting(), "votes", "killed at sync {nth}");
+        has_survived
+    };
+    assert!((1..).find(survives) > Some(4));
 }
 
 #[test]

@@ -19,7 +19,7 @@ impl Process {
         Self::start_as(test_build(), dir, line, log)
     }
 
-    fn start_as(mut command: Command, dir: &Path, line: &str, log: &str) -> Self {
+    pub fn start_as(mut command: Command, dir: &Path, line: &str, log: &str) -> Self {
         let log = File::create(dir.join(log)).unwrap();
         command.args(line.split(' ')).current_dir(dir);
         command.env("XDG_STATE_HOME", dir);
@@ -51,6 +51,12 @@ impl Process {
         kill_process(pid, Signal::STOP).unwrap();
         let (_, status) = waitpid(Some(pid), WaitOptions::UNTRACED).unwrap().unwrap();
         assert!(status.stopped());
+    }
+
+    /// Ends it as an operator would.
+    pub fn stop(mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        assert!(self.0.wait().unwrap().success());
     }
 
     pub fn resume(&self) {

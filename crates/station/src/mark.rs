@@ -8,7 +8,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use quiet_mesh_core::layout::MarkRecord;
@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::DiskStore;
 use crate::fleet::Identity;
-use crate::folder::{Folder, remove_if_present, replace_file};
+use crate::folder::{Folder, create_private_file, remove_if_present, replace_file};
+use crate::machine::boot_in;
 
 /// Each copy of a slot has a page of the disk to itself. The slots take the pages in turn.
 const PAGE_LEN: usize = 4096;
@@ -85,6 +86,14 @@ impl MarkFile {
         self.latest.is_none() && self.is_first_noted
     }
 
+    /// Gives a folder that has never started its mark, while it still says so. Otherwise a power cut would leave
+    /// neither. After a failure, [`begin`](Self::begin) tries again.
+    pub fn precede_first_start(&mut self, home: u64) {
+        if self.folder.never_started().exists() && self.latest.is_none() && !self.is_first_noted {
+            drop(self.save(blank(home)));
+        }
+    }
+
     /// Mends a torn mark, or gives a station that has never had one its first, for the folder that is named `home`.
     /// The `store` must be as this start has found it.
     pub fn begin(&mut self, identity: &Identity, boot: Boot, store: &DiskStore, home: u64) {
@@ -100,15 +109,11 @@ impl MarkFile {
             identity.fleet.link(),
             identity.card.roster.joined_in(identity.id()),
         );
-        let blank = MarkRecord {
-            mark: Default::default(),
-            home: Some(home),
-        };
         self.latest = match boot {
-            Boot::First { .. } => Some(blank),
+            Boot::First { .. } => Some(blank(home)),
             // A new folder. That of an epoch by hand may be for an id that has voted from another.
             _ if link.number > 0 && !identity.is_entered() && !store.was_converted => {
-                (joined == link.number || link.begins_era()).then_some(blank)
+                (joined == link.number || link.begins_era()).then_some(blank(home))
             }
             _ => self.upgraded(identity, store),
         };
@@ -167,8 +172,33 @@ impl MarkFile {
             Some(Err(error)) if error.kind() == ErrorKind::NotFound => anew(),
             written => written.unwrap_or_else(anew),
         }?;
-        (self.writes, self.latest) = (Some(writes), Some(record));
+        (self.writes, self.latest, self.is_damaged) = (Some(writes), Some(record), false);
         self.note_first()
+    }
+
+    /// Notes which file this is, as the station stops. The note is a hint, and is never synced.
+    pub fn note_stop(&self) -> io::Result<()> {
+        let note = stop_note_path(&self.folder);
+        remove_if_present(&note)?;
+        (self.stamp()).map_or(Ok(()), |it| {
+            create_private_file(&note, it.as_bytes()).map(drop)
+        })
+    }
+
+    /// Whether nothing has written, replaced or copied the file since the station stopped, nor has the machine booted.
+    pub fn is_as_left(&self) -> bool {
+        let noted = fs::read_to_string(stop_note_path(&self.folder));
+        noted.is_ok_and(|it| Some(it) == self.stamp())
+    }
+
+    /// No program can set a file's change time, so a backup that is put back in place has another.
+    fn stamp(&self) -> Option<String> {
+        let (it, boot) = (
+            fs::metadata(path(&self.folder)).ok()?,
+            boot_in("/".as_ref())?,
+        );
+        let file = (it.dev(), it.ino(), it.ctime(), it.ctime_nsec());
+        Some(format!("{boot} {file:?}\n"))
     }
 
     /// Leaves the station with no mark until its next vote.
@@ -188,12 +218,23 @@ impl MarkFile {
     }
 }
 
+fn blank(home: u64) -> MarkRecord {
+    MarkRecord {
+        mark: Default::default(),
+        home: Some(home),
+    }
+}
+
 fn stored_mark(store: &DiskStore) -> Option<MarkRecord> {
     Record::Mark.decode(&store.get(Record::Mark).ok()??).ok()
 }
 
 fn path(folder: &Folder) -> PathBuf {
     folder.identity().join("mark")
+}
+
+fn stop_note_path(folder: &Folder) -> PathBuf {
+    folder.last_run().with_file_name("mark-at-stop")
 }
 
 fn note_path(folder: &Folder) -> PathBuf {

@@ -119,6 +119,9 @@ impl Daemon {
             folder.path(),
             first_run::known(folder.path(), Some(&identity.card.roster)),
         ));
+        let home = (binding.home(folder)).context("cannot read the identity's folder")?;
+        let mut mark = MarkFile::open(folder, &identity);
+        mark.precede_first_start(home);
         let boot = take_first_start(folder)?;
         let store = DiskStore::open_in(volume, folder, &identity);
         let store = store.map_err(|error| folder.unusable_store(error))?;
@@ -137,8 +140,6 @@ impl Daemon {
             ));
         }
         let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
-        let home = (binding.home(folder)).context("cannot read the identity's folder")?;
-        let mut mark = MarkFile::open(folder, &identity);
         mark.begin(&identity, boot, &store, home);
         node.recall_mark(mark.latest().map(|it| Record::Mark.encode(&it)).as_deref());
         node.move_into(home);
@@ -184,9 +185,7 @@ impl Daemon {
         state.has_lost_store = has_lost_store;
         state.is_on_gps = !driver.is_stand_in();
         let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
-        let last_note = store.last_note(0..=last).ok().flatten();
-        state.run_start =
-            last_note.and_then(|(run, note)| Some(RunStart::new(run, note.started_at?, true)));
+        state.run_start = (store.last_start(last)).map(|(run, at)| RunStart::new(run, at, true));
         let gathered = gathered::Gathered::open(folder.last_run().with_file_name("notices"));
         gathered.give_to(&mut state.changes.courier);
         let epoch = identity.fleet.epoch();
@@ -313,6 +312,7 @@ impl Daemon {
                 drop(stop_on_leaving);
                 let air = air.join().map_err(|_| anyhow!(PANICKED))?;
                 disk.lock().map_err(|_| anyhow!(PANICKED))?.close(shared);
+                drop(files.lock().map(|it| it.1.note_stop()));
                 helpers.iter().collect::<Result<(), _>>()?;
                 air
             })
