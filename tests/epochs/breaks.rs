@@ -48,14 +48,9 @@ fn a_shift_that_was_off_for_any_changes_is_counted_in_its_first_run() {
     }
 }
 
-/// The card takes most of the time that the class allows a sync, and the rover then loses power.
-#[test]
-fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts_in_that_epoch() {
-    let mut fleet = in_the_field();
-    fleet.run("submit fleet/station-7 --add 1000");
-    fleet.stations.remove(&7);
-    let change = fleet.change("season fleet");
-    let run = fleet.see_through(2, &change) + 1;
+/// Rover 7 has missed epoch 1. Its card takes most of the time that the class allows a sync, and it loses power late in
+/// `run`. Returns its syncs.
+fn catch_up_and_lose_power(fleet: &mut Fleet, run: u64) -> String {
     fleet.start_station(7);
     let pid = fleet.stations[&7].0.id();
     let line = format!(
@@ -67,7 +62,7 @@ fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts
     let mut said = BufReader::new(strace.0.stderr.take().unwrap()).lines();
     assert!(said.next().unwrap().unwrap().contains("attached"));
 
-    let timing = quiet_mesh_core::Timing::of(&fleet.roster("fleet").class);
+    let timing = quiet_mesh_core::Timing::of(&fleet.roster("fleet/epoch-1").class);
     let is_late = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::VoterEntries;
     let slot = (0..).find(is_late).unwrap();
     let mut air = Control::connect(&fleet.dir().join("air"), LONG).unwrap();
@@ -76,11 +71,19 @@ fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts
     fleet.stations.remove(&7);
     strace.0.wait().unwrap();
     let syncs = std::fs::read_to_string(fleet.dir().join("syncs")).unwrap();
-    assert_eq!(syncs.matches("sync(").count(), 2, "{syncs}");
+    assert!(!fleet.has("fleet/station-7/identity/epoch-1"));
+    syncs
+}
 
-    // Only the store names the new epoch.
-    let folder = quiet_mesh_station::Folder::new(fleet.dir().join("fleet/station-7"));
-    quiet_mesh_station::StoppedLog::open(&folder, &Default::default()).unwrap();
+#[test]
+fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts_in_that_epoch() {
+    let mut fleet = in_the_field();
+    fleet.run("submit fleet/station-7 --add 1000");
+    fleet.stations.remove(&7);
+    let change = fleet.change("season fleet");
+    let run = fleet.see_through(2, &change) + 1;
+    let syncs = catch_up_and_lose_power(&mut fleet, run);
+    assert_eq!(syncs.matches("sync(").count(), 2, "{syncs}");
     fleet.run("bind fleet/station-7 --moved");
 
     fleet.start_station(7);
@@ -88,6 +91,28 @@ fn a_rover_that_has_missed_a_change_makes_one_save_before_it_enters_and_restarts
     fleet.play(run..=run + 1);
     let sums = [run, run + 1].map(|it| fleet.result(0, it)["sum"].take());
     assert_eq!(sums, [1000, 1000]);
+}
+
+/// The change adds a field, so the store makes no sense in the epoch before.
+#[test]
+fn a_folder_whose_epoch_only_its_store_names_is_read_in_that_and_takes_the_next_by_hand() {
+    let mut fleet = in_the_field();
+    fleet.stations.remove(&7);
+    fleet.change_scenario(|it| it.algorithms.push("max".into()));
+    let run = fleet.see_through(2, &fleet.change("apply fleet mesh")) + 1;
+    catch_up_and_lose_power(&mut fleet, run);
+
+    // That it gets so far shows that the log has opened.
+    let line = "dropped fleet/station-0 --resend --other fleet/station-7";
+    fleet.refuses(line, "another machine");
+    assert!(!fleet.has("fleet/station-7/identity/epoch-1"));
+
+    fleet.play_through(run);
+    fleet.make("hand", "fleet/epoch-1", run + 2, "");
+    fleet.give(fleet.stations.keys().copied().chain([7]), "hand");
+    fleet.start_station(7);
+    fleet.play(run + 1..=run + 3);
+    assert_eq!(fleet.result(7, run + 3)["sum"], 255);
 }
 
 #[test]
@@ -232,6 +257,38 @@ fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
     );
     fleet.run("steer air heal");
     fleet.play_until(8..20, |run| fleet.result(east, run)["count"] == 15);
+}
+
+#[test]
+fn a_vote_that_is_forced_beside_a_quorum_raises_an_alarm_as_the_sides_meet() {
+    for is_west_off in [false, true] {
+        let (mut fleet, west, east) = broken();
+        let stations = fleet.scenario().stations;
+        let x_m = |id: usize| stations[id].place.x_m;
+        let (western, eastern): (Vec<_>, Vec<_>) =
+            (0..stations.len()).partition(|&id| x_m(id) <= x_m(west));
+        fleet.run(&format!("submit fleet/station-{} --add 5", western[0]));
+        fleet.play_through(4);
+        (fleet.stations).retain(|id, _| !is_west_off || eastern.contains(id));
+        let force = format!(
+            "fleet force fleet --via fleet/station-{}",
+            eastern[eastern.len() - 1]
+        );
+        let first_run = crate::common::json(fleet.dir(), &force)["first_run"].as_u64();
+        let (first_run, last_run) = (first_run.unwrap(), first_run.unwrap() + 1);
+        fleet.play(5..=last_run);
+        fleet.run("steer air heal");
+        (western.iter().filter(|_| is_west_off)).for_each(|&id| fleet.start_station(id));
+        let run = fleet.play_until(last_run + 1..last_run + 20, |run| {
+            fleet.result(east, run)["count"] == 16
+        });
+        assert_eq!(fleet.result(east, run)["season_sum"], 5);
+        let alarm = format!("forced from run {first_run}, but the earlier voters went on");
+        for id in [western[0], west] {
+            let alarms = fleet.alarms(id);
+            assert_eq!(alarms.contains(&alarm), !is_west_off, "{id}: {alarms}");
+        }
+    }
 }
 
 #[test]

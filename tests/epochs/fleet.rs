@@ -5,10 +5,12 @@ use std::path::Path;
 use std::process::Command;
 
 use quiet_mesh_client::Client;
+use quiet_mesh_core::{PhaseKind, Time, Timing};
+use quiet_mesh_radio::control::Control;
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{OperatorFolder, Roster, RosterChanges, Secret, announce, provision};
 use quiet_mesh_testbed::roster_of;
-use quiet_mesh_testing::wait_until;
+use quiet_mesh_testing::{LONG, wait_until};
 use serde_json::Value;
 
 use crate::common::process::Process;
@@ -293,6 +295,19 @@ impl Fleet {
 
     pub fn play_through(&self, run: u64) {
         self.run(&format!("steer air hold {run} --wait"));
+    }
+
+    /// Plays `run` up to its first block of this `kind`, by the timing of the epoch that the fleet began with.
+    pub fn play_to_phase(&self, run: u64, kind: PhaseKind) {
+        let timing = Timing::of(&self.roster("fleet").class);
+        let slot = (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+        let time = Time::At {
+            run,
+            slot: slot.unwrap(),
+        };
+        let mut air = Control::connect(&self.dir().join("air"), LONG).unwrap();
+        air.hold_at(time).unwrap();
+        assert!(air.wait_until(time, LONG).unwrap());
     }
 
     pub fn client(&self, id: usize) -> Client {

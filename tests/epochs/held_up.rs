@@ -2,9 +2,8 @@
 
 use std::fs;
 
-use quiet_mesh_core::{PhaseKind, Time, Timing};
-use quiet_mesh_radio::control::Control;
-use quiet_mesh_testing::{LONG, wait_until};
+use quiet_mesh_core::PhaseKind;
+use quiet_mesh_testing::wait_until;
 
 use crate::common::process::Process;
 use crate::common::run;
@@ -21,15 +20,7 @@ fn a_theft_behind_a_deferred_replacement_names_the_way_on_and_that_shuts_the_thi
     let replacement = fleet.change(&format!("replace fleet {}", last - 1));
     let named_in = replacement["first_run"].as_u64().unwrap() - 1;
     fleet.play(4..=named_in - 1);
-    let timing = Timing::of(&fleet.roster("fleet").class);
-    let slot = (0..).find(|&it| timing.block_at(it).unwrap().kind == PhaseKind::Spread);
-    let time = Time::At {
-        run: named_in,
-        slot: slot.unwrap(),
-    };
-    let mut air = Control::connect(&fleet.dir().join("air"), LONG).unwrap();
-    air.hold_at(time).unwrap();
-    assert!(air.wait_until(time, LONG).unwrap());
+    fleet.play_to_phase(named_in, PhaseKind::Spread);
     fleet.stations.remove(&last);
     fleet.play(named_in..=named_in + 2);
     assert_eq!(fleet.result(3, named_in + 2)["season_sum"], 255);

@@ -113,6 +113,40 @@ fn stations_of_a_late_round_come_back_with_their_inputs_in_the_next() {
     fleet.play_until(7..12, |run| fleet.result(0, run)["sum"] == 1127);
 }
 
+/// The rival is from a copy that knows nothing of the round. Some have it from before the round's proposal.
+#[test]
+fn a_round_whose_proposal_a_station_has_held_gives_way_to_no_rival() {
+    let mut fleet = in_the_field();
+    fleet.back_up("safe/fleet");
+    fleet.make("round", "fleet", 3, "--new-season");
+    fleet.make("safe/one", "safe/fleet", 5, "");
+    fleet.make("safe/two", "safe/one", 6, "");
+    let last = ROVERS + fleet.status(0)["quorum"].as_u64().unwrap() as usize - 1;
+    fleet.give(4..last, "round");
+    fleet.play(2..=3);
+    (4..last).for_each(|id| fleet.await_epoch(id, 1));
+    fleet.give(5..last, "safe/two");
+    // One more relay makes a quorum, and dies before it votes.
+    fleet.give([last], "round");
+    fleet.await_epoch(last, 1);
+    fleet.play_to_phase(4, quiet_mesh_core::PhaseKind::Spread);
+    fleet.stations.remove(&last);
+    fleet.play(4..=7);
+    for id in [5, ROVERS] {
+        assert!(fleet.alarms(id).contains("stays in epoch 1"), "{id}");
+        assert_eq!(fleet.status(id)["epoch"], 1);
+    }
+    fleet.refuses("rekey fleet/station-4 --from safe/two", "does not follow");
+    let line = format!("provision mesh --out again --first-run 9 {VIA} --after");
+    fleet.refuses(&format!("{line} fleet"), "may have had a quorum");
+
+    // The rival has the next number.
+    fleet.make("draft", "round", 9, "");
+    fleet.run(&format!("{line} draft"));
+    fleet.give(fleet.stations.keys().copied(), "again");
+    fleet.play_until(8..12, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
 #[test]
 fn a_round_that_has_committed_gives_way_to_no_rival() {
     let fleet = in_the_field();
@@ -171,6 +205,76 @@ fn a_theft_is_signed_with_no_station_at_hand() {
     fleet.play(10..=12);
     assert_eq!(fleet.result(0, 12)["sum"], 255 - 8);
     assert!(fleet.result(3, 12).is_null());
+}
+
+#[test]
+fn a_theft_that_is_signed_apart_rests_on_no_change_that_has_lapsed() {
+    for retired in [3, 4] {
+        let fleet = in_the_field();
+        let options = format!("--over-the-air --retire {retired}");
+        fleet.make("fleet/epoch-1", "fleet", 4, &options);
+        fleet.play(2..=24);
+        let carry =
+            |epoch| format!("rekey fleet/station-0 --from fleet/epoch-{epoch}/announcement");
+        fleet.refuses(&carry(1), "it has lapsed");
+        let theft = "fleet stolen fleet 3 --no-wait";
+        if retired == 3 {
+            fleet.refuses(theft, "say --after 0");
+        } else {
+            assert!(fleet.run(theft).contains("--after"));
+            fleet.refuses(&carry(2), "epoch 0, which this station is in");
+        }
+        let sign = |()| crate::common::json(fleet.dir(), &format!("{theft} --after 0"));
+        let [first, again] = [(); 2].map(sign).map(|it| it["epoch"].as_u64().unwrap());
+        assert_eq!(first, again);
+        fleet.run(&carry(first));
+        fleet.play(25..=27);
+        assert_eq!(fleet.result(0, 27)["sum"], 255 - 8);
+    }
+}
+
+#[test]
+fn hardware_that_mends_a_theft_which_was_signed_apart_stays_in_until_it_is_stolen_too() {
+    let fleet = Fleet::fenced(&["census"]);
+    let steal = |id| fleet.run(&format!("fleet stolen fleet {id} --no-wait"));
+    let sign = |epoch: u64, options| {
+        let [last, out] = [epoch - 1, epoch].map(|it| format!("fleet/epoch-{it}"));
+        fleet.make(
+            &out,
+            &last,
+            10 * epoch,
+            &format!("--over-the-air {options}"),
+        );
+    };
+    let retired_in = |epoch| fleet.roster(&format!("fleet/epoch-{epoch}")).retired;
+    steal(4);
+    sign(2, "--reinstate 4");
+    sign(3, "--new-season");
+    steal(5);
+    steal(4);
+    assert_eq!([3, 4, 5].map(retired_in), [&[][..], &[5], &[4, 5]]);
+}
+
+#[test]
+fn an_epoch_by_hand_brings_no_change_back_that_has_lapsed() {
+    let mut fleet = in_the_field();
+    fleet.run("fleet season fleet --via fleet/station-5");
+    fleet.stations.remove(&5);
+    fleet.play(2..=28);
+    fleet.result(0, 28);
+    let line = |out, after| format!("provision mesh --first-run 30 --out {out} --after {after}");
+    let via = crate::field::VIA;
+    fleet.refuses(
+        &format!("{} {via}", line("keys", "fleet/epoch-1")),
+        "has lapsed",
+    );
+    fleet.back_up("copy/fleet");
+    let said = crate::common::run(fleet.dir(), &line("copy/keys", "copy/fleet/epoch-1")).stderr;
+    assert!(String::from_utf8_lossy(&said).contains("season 1 begins"));
+    fleet.run(&format!("{} {via}", line("keys", "fleet")));
+    fleet.give(fleet.stations.keys().copied(), "keys");
+    fleet.play(29..=31);
+    assert_eq!(fleet.result(0, 31)["season_sum"], 255);
 }
 
 #[test]

@@ -213,6 +213,40 @@ fn a_theft_goes_ahead_of_a_distant_change_and_says_that_this_is_dropped() {
 }
 
 #[test]
+fn a_theft_signs_the_change_that_it_has_overtaken_again_and_that_is_made_once() {
+    for (other, expected) in [
+        ("season fleet", json!([1, [3]])),
+        ("retire fleet 5", json!([0, [3, 5]])),
+        ("replace fleet 3", json!([0, [3]])),
+    ] {
+        let fleet = in_the_field();
+        fleet.change(other);
+        let line = format!("fleet stolen fleet 3 {VIA} --json");
+        let mut theft = Process::start(fleet.dir(), &line, "log");
+        wait_until(|| fleet.dir.read("log").contains("Waiting"));
+        fleet.play(2..=4);
+        assert!(theft.0.wait().unwrap().success());
+        assert_eq!(fleet.result(0, 4)["sum"], 255 - 8);
+        let said = fleet.dir.read("log");
+        let last: Value = serde_json::from_str(said.lines().last().unwrap()).unwrap();
+        assert_eq!(
+            json!([last["epoch"], last["stage"]]),
+            json!([2, "in-force"])
+        );
+        fleet.play(5..=7);
+        if other == "season fleet" {
+            fleet.refuses(&format!("fleet {other} {VIA}"), "has taken force");
+        }
+        let status = fleet.change("status fleet");
+        assert_eq!(
+            json!([status["season"], status["retired"]]),
+            expected,
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn a_theft_goes_ahead_of_a_retirement_that_is_due_with_the_same_run() {
     let mut fleet = in_the_field();
     fleet.announce(4, "--retire 5");

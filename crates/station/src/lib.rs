@@ -25,7 +25,7 @@ pub use daemon::{Daemon, Stopper};
 pub use first_run::first_run_of_fleet;
 pub use fleet::{
     Installed, NewEpoch, NotSigned, OperatorFolder, OperatorFolders, Parent, RadioClock, Recovery,
-    Roster, RosterChanges, Secret, Turn, WITH_OLD_FOLDERS, announce, catch_up, epoch_of,
+    Roster, RosterChanges, Secret, Turn, WITH_OLD_FOLDERS, announce, announced, catch_up, epoch_of,
     epochs_held, fleet_of, hand_announcement, hand_follower, install_epoch, note_in_force,
     outfit_of, provision, random_secret, ratchet_beside, replace_lost_epochs, station_of,
     trial_announcement,

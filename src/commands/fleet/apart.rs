@@ -16,18 +16,18 @@ use super::rounds::open_rounds;
 use super::thefts::Thefts;
 use crate::commands::terminal::print;
 
-/// Signs the listed thefts, which include that of `id`, after the last epoch of these `folders`.
+/// Signs the listed thefts, which include that of `id`. They follow the epoch that the operator says is `in_force`, or
+/// else the last of these `folders`.
 pub(super) fn sign_theft(
-    id: StationId,
+    (id, in_force): (StationId, Option<u32>),
     target: &Target,
     folders: &mut OperatorFolders,
     catalog: &Catalog,
 ) -> Result<()> {
     let _turn = folders.take_turn()?;
-    let last = folders
-        .all()
-        .last()
-        .context("these folders have no epoch")?;
+    let is_meant = |it: &&OperatorFolder| in_force.is_none_or(|epoch| it.roster.epoch == epoch);
+    let last = (folders.all().iter().rfind(is_meant))
+        .context("these folders lack the epoch in force: use a copy that has it, or give --via")?;
     let last = OperatorFolder::open(last.path())?;
     if let Some((round, note)) = open_rounds(&last.roster, folders)?.pop() {
         bail!(
@@ -36,16 +36,28 @@ pub(super) fn sign_theft(
             note.display()
         );
     }
-    let stolen = Thefts::read(folders)?.still_in(&last.roster);
-    let outcome = match stolen.contains(&id) {
-        true => sign(id, Vec::from_iter(stolen), &last, folders, catalog)?,
-        false => Outcome::repeat(&last, Stage::Signed),
+    let thefts = Thefts::read(folders)?;
+    let stolen = thefts.still_in(&last.roster);
+    let has_them_all = |it: &&OperatorFolder| {
+        let it = &it.roster;
+        it.is_theft && it.is_child_of(&last.roster) && thefts.still_in(it).is_empty()
+    };
+    let outcome = match folders.all().iter().rfind(has_them_all) {
+        _ if !stolen.contains(&id) => {
+            (in_force
+                .is_none()
+                .then(|| check_cannot_lapse(id, &last, folders)))
+            .transpose()?;
+            Outcome::repeat(&last, Stage::Signed)
+        }
+        Some(signed) => Outcome::repeat(signed, Stage::Signed),
+        None => sign(id, Vec::from_iter(stolen), &last, folders, catalog)?,
     };
     let (epoch, out) = (outcome.roster.epoch, outcome.folder.as_deref());
     let out = out.expect("it is in one of these folders");
     let spares = Vec::from_iter(outcome.new_folders().map(|it| it.1.path().to_owned()));
     let mut crew = vec![format!(
-        "Take {} to a running station that is not stolen, and run `quiet-mesh rekey FOLDER --from announcement` there. Its `quiet-mesh status` shows when it has committed a run in epoch {epoch}.",
+        "Take {} to a running station that is not stolen, and run `quiet-mesh rekey FOLDER --from announcement` there. Its `quiet-mesh status` shows when it has committed a run in epoch {epoch}. If it refuses the file, repeat this with --after and the epoch that it is in.",
         out.join(OperatorFolder::ANNOUNCEMENT).display()
     )];
     crew.extend((spares.iter()).map(|it| format!("Move {} to new hardware.", it.display())));
@@ -65,6 +77,30 @@ pub(super) fn sign_theft(
         }
     }?;
     Ok(request::note_told(out)?)
+}
+
+/// Fails if only the `last` epoch shuts `id` out, and that is no theft. It may have lapsed.
+fn check_cannot_lapse(
+    id: StationId,
+    last: &OperatorFolder,
+    folders: &OperatorFolders,
+) -> Result<()> {
+    let (roster, thefts) = (&last.roster, Thefts::read(folders)?);
+    let parent = folders
+        .line_of(roster)
+        .find(|it| it.roster.epoch < roster.epoch);
+    let keeps_thief = |it: &&OperatorFolder| thefts.still_in(&it.roster).contains(&id);
+    if let Some(parent) = parent.filter(keeps_thief)
+        && !roster.is_theft
+        && last.announcement().is_some()
+    {
+        bail!(
+            "only epoch {} shuts station {id} out, and that may have lapsed. If the stations are still in epoch {1}, say --after {1}",
+            roster.epoch,
+            parent.roster.epoch
+        );
+    }
+    Ok(())
 }
 
 fn sign(

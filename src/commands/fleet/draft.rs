@@ -179,6 +179,7 @@ fn describe(change: &Change, edit: &Edit, roster: &Roster, via: &Via) -> Result<
     }
     let mut request = Request {
         asked: asked(change, last)?,
+        command: serde_json::to_value(change).unwrap_or_default(),
         changes: serde_json::to_value(&difference)?,
         lines: difference.lines(last, roster),
         crew: edit.crew.clone(),

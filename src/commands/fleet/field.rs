@@ -2,11 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
+
 use super::ground::NewGround;
 
 const VIA_A_THEFT: &str = "The folder of any running station that takes part in runs. With --no-wait and none, the theft is only signed, to be carried to one";
 
-#[derive(Debug, clap::Subcommand)]
+#[derive(Debug, clap::Subcommand, Serialize, Deserialize)]
 #[command(after_help = "An ID is an id or a name. If it could be either, write id:3 or name:3.")]
 pub enum Change {
     /// Show the epoch in force, any change that is under way, and who is missing
@@ -41,6 +43,9 @@ pub enum Change {
         /// Return once the theft is handed over, and before it is in force
         #[arg(long, conflicts_with = "wait")]
         no_wait: bool,
+        /// With no --via: the epoch in force, as a station's status shows it [default: the last in FLEET]
+        #[arg(long, value_name = "EPOCH", conflicts_with = "via")]
+        after: Option<u32>,
     },
     /// Take stations out of service. A rover's tally stays in the season's sum, and a relay leaves the fence
     Retire {
@@ -107,9 +112,9 @@ pub enum Change {
     },
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, clap::Args, Serialize, Deserialize)]
 pub struct Target {
-    /// The folder that `provision` wrote, or a copy of any age. Each change adds an epoch-N to it
+    /// The folder that `provision` wrote, or any copy since the last epoch by hand. Each change adds an epoch-N to it
     pub fleet: PathBuf,
     /// The folder of any running station that takes part in runs
     #[arg(long, value_name = "FOLDER", required = true)]
@@ -139,6 +144,21 @@ impl Target {
 
 impl Change {
     pub(super) fn target(&self) -> &Target {
+        let (Change::Status { fleet }
+        | Change::Add { fleet, .. }
+        | Change::Replace { fleet, .. }
+        | Change::Stolen { fleet, .. }
+        | Change::Retire { fleet, .. }
+        | Change::Rename { fleet, .. }
+        | Change::Force { fleet }
+        | Change::Season { fleet }
+        | Change::Voters { fleet, .. }
+        | Change::Move { fleet, .. }
+        | Change::Apply { fleet, .. }) = self;
+        fleet
+    }
+
+    pub(super) fn target_mut(&mut self) -> &mut Target {
         let (Change::Status { fleet }
         | Change::Add { fleet, .. }
         | Change::Replace { fleet, .. }

@@ -22,7 +22,7 @@ const MOST_LOST: f64 = 0.02;
 
 const OLD_GROUND_STAYS: &str = "The old ground stays for now. Once the rovers are on the new one, repeat this command with --arrived.";
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct NewGround {
     /// The centre lines of the whole new ground, as CSV, GeoJSON or GPX
     #[arg(long, value_name = "FILE", required_unless_present = "built")]

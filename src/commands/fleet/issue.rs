@@ -8,6 +8,7 @@ use quiet_mesh_station::{OperatorFolders, note_in_force};
 use super::apart::sign_theft;
 use super::field::Change;
 use super::outcome::{Outcome, Stage};
+use super::overtaken::sign_again;
 use super::prospects::void_twins;
 use super::request;
 use super::step::{Look, Step, can_be_beaten};
@@ -25,6 +26,7 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
         id: name,
         joined,
         no_wait,
+        after,
     } = &mut change
     else {
         return pursue(change, &mut folders, None, catalog);
@@ -33,7 +35,7 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     if target.via.is_none() {
         ensure!(!target.dry_run, "a dry run needs --via");
         let id = Thefts::read(&folders)?.report((name, *joined), None, &folders)?;
-        return sign_theft(id, target, &mut folders, catalog);
+        return sign_theft((id, *after), target, &mut folders, catalog);
     }
     let via = Via::open(target.via(), &folders, catalog)
         .and_then(|it| it.check_is_with_fleet().map(|()| it));
@@ -144,6 +146,9 @@ fn see_through(
             return Ok(false);
         }
         if outcome.stage == Stage::UnderWay {
+            if matches!(change, Change::Stolen { .. }) {
+                sign_again(&outcome.roster, target, via.catalog);
+            }
             outcome.report_in_force(change, via)?;
         }
     }

@@ -13,6 +13,7 @@ mod hiding;
 mod issue;
 mod kept;
 mod outcome;
+mod overtaken;
 mod places;
 mod prospects;
 mod provision;

@@ -166,6 +166,9 @@ impl Provision {
         warnings.extend(field_warnings(&self.scenario, &roster, last));
         let fleet = roster.fleet(catalog)?;
         warnings.iter().for_each(|it| eprintln!("warning: {it}"));
+        if let Some(folders) = &folders {
+            Thefts::read(folders)?.note_new_hardware(&roster)?;
+        }
         let (out, site) = (&self.out, site.as_ref());
         metered("Writing the folders", |_| {
             let new = match &parent {
@@ -220,7 +223,22 @@ impl Provision {
                         "epoch {epoch} is under way at that station, and this would undo it: say --after its folder, or repeat this once it has begun"
                     );
                 }
-                match named.roster.follows(&via.parent.roster) {
+                let in_force = &via.parent.roster;
+                let has_lapsed = |it: &&OperatorFolder| {
+                    it.roster.is_child_of(in_force)
+                        && via.is_too_late_for(&it.roster)
+                        && !via.holds(&it.roster)
+                };
+                if let Some(lapsed) = folders.line_of(&named.roster).find(has_lapsed) {
+                    bail!(
+                        "epoch {} has lapsed, and this would bring its changes back: give the scenario and the folder of epoch {}, which is in force",
+                        lapsed.roster.epoch,
+                        in_force.epoch
+                    );
+                }
+                let parent = Some(&named.roster).filter(|it| it.follows(in_force));
+                rounds::check_none_is_left_out(parent.unwrap_or(in_force), &via, folders)?;
+                match named.roster.follows(in_force) {
                     true => folders.parent_in(&named)?,
                     false => via.parent,
                 }
@@ -233,6 +251,9 @@ impl Provision {
                         later.roster.epoch,
                         later.path().display()
                     );
+                }
+                if !self.over_the_air {
+                    warn_of_lapse(&named, folders)?;
                 }
                 folders.parent_in(&named)?
             }
@@ -248,6 +269,8 @@ impl Provision {
         );
         let ids =
             |given: &[String]| -> Result<_> { given.iter().map(|it| last.find(it)).collect() };
+        let thefts = Thefts::read(folders)?;
+        thefts.check_is_clear(last)?;
         let changes = RosterChanges {
             retire: ids(&self.retire)?,
             reinstate: ids(&self.reinstate)?,
@@ -260,7 +283,7 @@ impl Provision {
             share_air: self.share_air,
             committed: status.as_ref().and_then(|it| it.last_commit),
             aired: status.map_or(0, |it| it.epoch),
-            stolen: Vec::from_iter(Thefts::read(folders)?.still_in(last)),
+            stolen: Vec::from_iter(thefts.still_in(last)),
         };
         Ok((parent, changes))
     }
@@ -332,4 +355,24 @@ impl Provision {
         ));
         steps
     }
+}
+
+/// A station takes an epoch by hand whether or not its `parent` has taken force, and only a station can show that.
+fn warn_of_lapse(parent: &OperatorFolder, folders: &OperatorFolders) -> Result<()> {
+    let roster = &parent.roster;
+    let before = folders
+        .line_of(roster)
+        .find(|it| it.roster.epoch < roster.epoch);
+    if let Some(before) = before.filter(|_| roster.last_run.is_some()) {
+        let before = OperatorFolder::open(before.path())?.roster;
+        let lines = EpochDifference::between(&before, roster)?.lines(&before, roster);
+        if !lines.is_empty() {
+            eprintln!(
+                "warning: if epoch {} has lapsed, this brings its changes back. --via a running station shows that. They are:\n  {}",
+                roster.epoch,
+                lines.join("\n  ")
+            );
+        }
+    }
+    Ok(())
 }

@@ -2,11 +2,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_client::Error;
+use quiet_mesh_client::{Error, Status};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, RadioClock, Recovery, catch_up, epoch_of, epochs_held,
-    hand_announcement, install_epoch, ratchet_beside, replace_lost_epochs, station_of,
+    Folder, Installed, OperatorFolder, RadioClock, Recovery, Roster, announced, catch_up, epoch_of,
+    epochs_held, hand_announcement, install_epoch, ratchet_beside, replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -96,6 +96,9 @@ impl Rekey {
             catch_up(folder, (&bytes, recovery), runs, catalog)
         } else {
             let status = folder.client().status();
+            if let Ok(status) = &status {
+                check_has_not_lapsed(&announced(folder, &bytes, catalog)?, status)?;
+            }
             let is_silent = status.is_ok_and(|it| it.silent && it.last_run.is_some());
             // Installing says what is wrong with a fleet that has lost its cover.
             ensure!(
@@ -136,6 +139,19 @@ impl Rekey {
             ),
             _ => own.path().into(),
         })
+    }
+}
+
+fn check_has_not_lapsed(change: &Roster, status: &Status) -> Result<()> {
+    let started = status.clock.and_then(|it| it.run).max(status.last_run);
+    let named = status.last_commit.and_then(|it| it.command);
+    let is_open =
+        change.epoch <= status.epoch || named.is_some_and(|it| it.serial == change.serial());
+    match change.as_successor().last_run {
+        Some(last) if started >= Some(last) && !is_open => bail!(
+            "it has lapsed, unless a run up to {last} has committed it: sign the change again. If the other stations have this epoch already, say --catch-up"
+        ),
+        _ => Ok(()),
     }
 }
 

@@ -22,6 +22,8 @@ const UNTOLD: &str = "untold";
 pub(super) struct Request {
     /// Tells the change from any other. One that was read from a pipe has no name.
     pub asked: Option<String>,
+    /// The command itself, for a theft that [overtakes](super::overtaken) it.
+    pub command: Value,
     /// What it changes, for programs and for people.
     pub changes: Value,
     pub lines: Vec<String>,

@@ -54,6 +54,35 @@ pub(super) fn open_rounds(
     Ok(rounds)
 }
 
+/// Fails if a child of `parent` would leave out a round that may have had a quorum. Stations that hold a proposal of
+/// that round take no such epoch.
+pub(super) fn check_none_is_left_out(
+    parent: &Roster,
+    via: &Via,
+    folders: &OperatorFolders,
+) -> Result<()> {
+    let started = via
+        .status
+        .clock
+        .and_then(|it| it.run)
+        .max(via.status.last_run);
+    let has_lost = |round: &Roster| {
+        via.footing == Footing::Settled
+            && (via.status.last_commit).is_some_and(|it| it.run >= round.first_run)
+    };
+    let mut rounds = open_rounds(parent, folders)?;
+    rounds.retain(|it| started >= Some(it.0.first_run) && !has_lost(&it.0));
+    if let Some((round, trace)) = rounds.iter().max_by_key(|it| it.0.serial()) {
+        bail!(
+            "epoch {} has gone by hand since run {}, and may have had a quorum: say --after its folder, or --via a station that has begun it. If no station has it, erase {}",
+            round.epoch,
+            round.first_run,
+            trace.display()
+        );
+    }
+    Ok(())
+}
+
 /// A station that has had its visit takes no change under the old operator key, so such a change would split the
 /// fleet. Once the fleet is seen to have gone on without the round, a theft comes first, and makes the round void.
 pub(super) fn check_no_round_waits(

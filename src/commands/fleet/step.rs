@@ -215,8 +215,15 @@ impl<'a> Look<'a, '_> {
         let Roster {
             epoch, first_run, ..
         } = pending;
+        let is_own =
+            |it: &OperatorFolder| via.holds(&it.roster) && Request::of(it.path()).is_some();
+        let signs_again =
+            stolen.is_some() && self.change.target().wait && self.folders.all().iter().any(is_own);
         draft.edit.crew.push(match pending.is_theft {
             true => format!("This takes the place of epoch {epoch}, and shuts its stations out too."),
+            false if signs_again => format!(
+                "This goes ahead of epoch {epoch}, which was due with run {first_run}. That is dropped, with any folders that it made, and signed again once this is in force."
+            ),
             false => format!(
                 "This goes ahead of epoch {epoch}, which was due with run {first_run}. Once this is in force that is dropped, with any folders that it made, so repeat its command then."
             ),

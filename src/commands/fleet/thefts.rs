@@ -22,6 +22,9 @@ const LIST: &str = "stolen";
 /// In the folder of an epoch by hand: where the lists of the earlier key were.
 const EARLIER: &str = "earlier-thefts.json";
 
+/// Starts the name of a file that is no entry, and names hardware which was made after its id was listed.
+const MADE_SINCE: &str = "made-since-";
+
 /// One piece of stolen hardware. Its file is named `ID` or `ID-JOINED`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Hardware {
@@ -60,6 +63,8 @@ pub(super) struct Thefts {
     /// The list that new entries go to. A dry run has none, and keeps them in memory.
     home: Option<PathBuf>,
     entries: Vec<(Hardware, PathBuf)>,
+    /// No bare id means these.
+    made_since: Vec<Hardware>,
 }
 
 impl Thefts {
@@ -69,6 +74,7 @@ impl Thefts {
             .iter()
             .filter_map(|it| shut_out_by(it, folders));
         let mut entries = Vec::from_iter(signed.map(|it| (it, PathBuf::new())));
+        let mut made_since = Vec::new();
         for list in lists(folders) {
             let files = match fs::read_dir(&list) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
@@ -78,9 +84,17 @@ impl Thefts {
             let entry =
                 |it: &fs::DirEntry| Some((Hardware::parse(it.file_name().to_str()?)?, it.path()));
             entries.extend(files.iter().filter_map(entry));
+            let later = |it: &fs::DirEntry| {
+                Hardware::parse(it.file_name().to_str()?.strip_prefix(MADE_SINCE)?)
+            };
+            made_since.extend(files.iter().filter_map(later));
         }
         let home = Some(folders.named().join(LIST));
-        Ok(Thefts { home, entries })
+        Ok(Thefts {
+            home,
+            entries,
+            made_since,
+        })
     }
 
     /// The same, for a command that writes nothing if it `is_dry`.
@@ -123,7 +137,7 @@ impl Thefts {
                 joined: Some(joined),
             };
             ensure!(
-                !it.is_in(in_force) || self.entries.iter().any(|it| it.0 == exact),
+                !self.has_keys(*it, in_force) || self.entries.iter().any(|it| it.0 == exact),
                 "{} is listed as stolen, but epoch {joined} has given it new hardware, which these folders did not know of. If that is the stolen one, repeat `fleet stolen`. Otherwise erase {}",
                 in_force.describe(id),
                 file.display()
@@ -140,7 +154,7 @@ impl Thefts {
         self.entries = pinned;
         for (it, file) in bare {
             for roster in prospects {
-                if it.is_in(roster) {
+                if self.has_keys(it, roster) {
                     let joined = Some(roster.joined_in(it.id));
                     self.note(Hardware { joined, ..it })?;
                 }
@@ -165,14 +179,38 @@ impl Thefts {
 
     /// The ids whose stolen hardware has keys in that epoch.
     pub fn still_in(&self, roster: &Roster) -> BTreeSet<StationId> {
-        let open = self.entries.iter().filter(|it| it.0.is_in(roster));
+        let open = self.entries.iter().filter(|it| self.has_keys(it.0, roster));
         open.map(|it| it.0.id).collect()
     }
 
+    /// Notes the hardware that a `new` epoch gives to ids which are listed bare. Only a station could pin those.
+    pub fn note_new_hardware(&self, new: &Roster) -> Result<()> {
+        let bare = (self.entries.iter().map(|it| it.0)).filter(|it| it.joined.is_none());
+        for it in bare.filter(|it| new.new_hardware().contains(&it.id)) {
+            let joined = Some(new.epoch);
+            self.write(&format!("{MADE_SINCE}{}", Hardware { joined, ..it }.name()))?;
+        }
+        Ok(())
+    }
+
+    fn has_keys(&self, listed: Hardware, roster: &Roster) -> bool {
+        let joined = Some(roster.joined_in(listed.id));
+        let is_later = self.made_since.contains(&Hardware { joined, ..listed });
+        listed.is_in(roster) && (listed.joined.is_some() || !is_later)
+    }
+
     fn note(&mut self, hardware: Hardware) -> Result<()> {
+        let entry = (hardware, self.write(&hardware.name())?);
+        if !self.entries.contains(&entry) {
+            self.entries.push(entry);
+        }
+        Ok(())
+    }
+
+    fn write(&self, name: &str) -> Result<PathBuf> {
         let mut file = PathBuf::new();
         if let Some(list) = &self.home {
-            file = list.join(hardware.name());
+            file = list.join(name);
             let write = || {
                 create_private_folder(list)?;
                 create_private(&file)?.sync_all()?;
@@ -180,11 +218,7 @@ impl Thefts {
             };
             write().with_context(|| format!("cannot list the theft in {}", list.display()))?;
         }
-        let entry = (hardware, file);
-        if !self.entries.contains(&entry) {
-            self.entries.push(entry);
-        }
-        Ok(())
+        Ok(file)
     }
 }
 

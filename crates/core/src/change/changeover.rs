@@ -48,6 +48,8 @@ pub struct Changeover {
     early: Vec<Heard>,
     /// The last run that it plays in this epoch, though the next is committed and due.
     stays_through: Option<Run>,
+    /// Whether it has held a proposal of this epoch.
+    is_bound: bool,
     /// Whether its last run has brought it an epoch that is committed.
     was_told: bool,
     /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
@@ -105,6 +107,7 @@ impl Changeover {
             followers: Vec::new(),
             early: Vec::new(),
             stays_through: None,
+            is_bound: false,
             was_told: false,
             awaits_epoch: false,
             is_handed: false,
@@ -156,7 +159,14 @@ impl Changeover {
 
     /// The same, if the station is to play it from its first run on, or at once if that is past.
     pub fn next(&self) -> Option<&Pending> {
-        self.committed().filter(|_| self.stays_through.is_none())
+        (self.committed()).filter(|_| self.stays_through.is_none() && !self.is_barred())
+    }
+
+    /// Whether the pending epoch is a rival of its own, which it was free to leave until it held a proposal. The
+    /// rival would build on that, with no key to its rows.
+    pub fn is_barred(&self) -> bool {
+        let is_rival = |it: &Pending| it.epoch.ancestors.leave_out(self.holdings.in_force);
+        self.is_bound && self.pending().is_some_and(|it| it.has_keys && is_rival(it))
     }
 
     /// The same, though the station may stay for the run under way, or to tell others.
@@ -220,7 +230,7 @@ impl Changeover {
 
     /// Acts on what the `node` has heard so far, and gives it the command to carry.
     pub fn follow(&mut self, node: &mut Node) {
-        self.holdings.named = node.named();
+        (self.holdings.named, self.is_bound) = (node.named(), node.has_held_own_proposal());
         if self.is_between_runs(node) {
             self.contact.note_start(&self.fleet, node);
         }

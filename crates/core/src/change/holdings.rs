@@ -68,7 +68,7 @@ pub struct Holdings {
     pub in_force: Serial,
     /// Whether its hardware came with that epoch, which the fleet may never have begun.
     pub is_newcomer: bool,
-    /// Whether that epoch went by hand, and so began by the clock, and the station has seen no run commit in it.
+    /// Whether that epoch went by hand, and so began by the clock, and the station has held no proposal of it.
     pub is_unproven: bool,
     /// The one that may follow.
     pub pending: Option<Pending>,

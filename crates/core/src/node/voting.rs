@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 
 use super::Node;
-use crate::chain::Disk;
+use crate::account::Account;
+use crate::chain::{Disk, Header};
 use crate::snapshot::claim::OWNED_LATELY;
 use crate::snapshot::count;
 use crate::storage::store::load;
@@ -49,6 +50,27 @@ impl Node {
             .into_iter()
             .chain([link.electorate()])
             .any(|it| link.is_among(it, self.id))
+    }
+
+    /// Whether it has held a proposal of its own epoch. That may have committed, and only a descendant can read it.
+    pub fn has_held_own_proposal(&self) -> bool {
+        self.held_headers().any(|it| it.epoch == self.fleet.epoch())
+    }
+
+    fn held_headers(&self) -> impl Iterator<Item = &Header> {
+        let Account {
+            snapshot, voter, ..
+        } = &self.account;
+        snapshot.header().into_iter().chain(&voter.replica)
+    }
+
+    /// The run of its newest proposal, if the voters whom a forced vote has replaced have made that since the forced
+    /// vote was due. They were then still a quorum. Ask as an epoch begins, since the next proposal ends the evidence.
+    pub fn run_beside_forced_vote(&self) -> Option<Run> {
+        let link = self.fleet.link();
+        let last = self.held_headers().max_by_key(|it| link.version(it))?;
+        let is_forced = link.begins_era() && link.floor == link.oldest_voters();
+        (is_forced && last.epoch < link.number && last.run >= link.start.run).then_some(last.run)
     }
 
     /// Saves the proposal of the run under way, once, if the station votes and holds that.

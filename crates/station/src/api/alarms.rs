@@ -38,6 +38,14 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         (state.mark_error.as_ref())
             .map(|it| format!("identity/mark cannot be saved, so the station casts no vote: {it}")),
         lone_epoch(&state),
+        rival_runs(&state),
+        state.changes.is_barred().then(|| {
+            format!(
+                "the station stays in epoch {0}, since a run may have committed in it, and the next does not follow from \
+                 it: make another by hand, with --after the folder of epoch {0} or --via this station",
+                state.identity.fleet.epoch()
+            )
+        }),
         state.node.has_moved().then(|| {
             "the relay's fix or its paths show that it has moved, so no listener counts on it: put it \
              back, or survey it again for a new epoch"
@@ -109,6 +117,15 @@ fn lost_vote(state: &State) -> Option<String> {
         (Voting::Votes | Voting::NoVote, _) => return None,
     };
     Some(format!("the station counts toward no quorum: {why}"))
+}
+
+fn rival_runs(state: &State) -> Option<String> {
+    let (first, last) = state.rival_runs.clone()?.into_inner();
+    Some(format!(
+        "the vote was forced from run {first}, but the earlier voters went on until run {last} at least. Those runs may \
+         have two results, and what only that side has committed is undone: `season_sum` may lack tallies until each \
+         rover has been counted again"
+    ))
 }
 
 fn lone_relay(state: &State) -> Option<String> {

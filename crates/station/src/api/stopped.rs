@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
+use quiet_mesh_core::change::Source;
 use quiet_mesh_core::{
     Boot, Catalog, Inquiry, Node, Numbering, Receipt, Run, StationId, Store, Time, taken_back_from,
 };
@@ -9,14 +10,29 @@ use quiet_mesh_core::{
 use super::records::saved_report;
 use super::status::roster;
 use crate::daemon::LastRun;
-use crate::fleet::{Identity, epochs};
+use crate::fleet::{Arrival, Identity, Saving, epochs, install_announcement};
 use crate::{DiskStore, FileVolume, Folder};
 
-/// The records from run `from` on of the stopped station in `folder`. It writes nothing.
-pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<RunHistory> {
+/// The store in `folder`, and the epoch of its last write. That may be in the store's own note alone.
+fn open(folder: &Folder, catalog: &Catalog) -> Result<(Identity, DiskStore)> {
     let identity = epochs::current(folder, catalog)?;
     let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity);
     let store = store.map_err(|error| folder.unusable_store(error))?;
+    let noted = |announcement: Vec<u8>| {
+        let arrival = Arrival {
+            saving: Saving::Never,
+            ..Arrival::by(Source::Beacon)
+        };
+        let installed = install_announcement(folder, &announcement, arrival, catalog).ok()?;
+        Identity::load(&folder.epoch(installed.epoch), catalog).ok()
+    };
+    let noted = store.unsaved_epoch().ok().flatten().and_then(noted);
+    Ok((noted.unwrap_or(identity), store))
+}
+
+/// The records from run `from` on of the stopped station in `folder`. It writes nothing.
+pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<RunHistory> {
+    let (identity, store) = open(folder, catalog)?;
     // A store that no station would start from still gives its results.
     let taken_back = taken_back_from(identity.fleet.clone(), identity.id(), &store).unwrap_or(None);
     let (_, noted) = LastRun::open(folder.last_run(), identity.fleet_id());
@@ -54,20 +70,17 @@ impl StoppedLog {
     /// Opens that of `folder`.
     pub fn open(folder: &Folder, catalog: &Catalog) -> Result<Self> {
         folder.check()?;
-        let identity = epochs::current(folder, catalog)?;
+        let (identity, store) = open(folder, catalog)?;
         let (fleet, keys) = (identity.fleet.clone(), identity.open_keys()?.1);
-        let open = || {
-            let store = DiskStore::open_in(FileVolume(folder.store()), folder, &identity)?;
-            let node = Node::boot(
-                fleet,
-                identity.id(),
-                keys,
-                Boot::Restart { salt: 0 },
-                &store,
-            )?;
-            Ok((node.inquiry(node.saved_at().and_then(Time::run)), store))
-        };
-        let (inquiry, store) = open().map_err(|error| folder.unusable_store(error))?;
+        let node = Node::boot(
+            fleet,
+            identity.id(),
+            keys,
+            Boot::Restart { salt: 0 },
+            &store,
+        );
+        let node = node.map_err(|error| folder.unusable_store(error))?;
+        let inquiry = node.inquiry(node.saved_at().and_then(Time::run));
         Ok(StoppedLog {
             identity,
             store,

@@ -268,6 +268,7 @@ impl State {
         let speaks_unasked = planning(&self.identity) != Planning::Cued;
         GateOrders {
             is_due: self.next().is_some(),
+            is_barred: self.changes.is_barred(),
             only_listens: self.changes.awaits_epoch() && speaks_unasked,
             shut_out_from: shut_out.map(|it| it.first_run),
         }

@@ -118,9 +118,10 @@ impl Disk {
             );
         }
         drop(self.last_run.write(run));
-        let (identity, decided) = shared.update(|it| (it.identity.clone(), it.node.last_commit()));
-        if decided.is_some_and(|it| it.epoch == identity.fleet.epoch()) {
-            identity.note_commit();
+        let (identity, is_bound) =
+            shared.update(|it| (it.identity.clone(), it.node.has_held_own_proposal()));
+        if is_bound {
+            identity.note_proposal();
         }
         self.note_last_seen(shared);
     }

@@ -17,6 +17,8 @@ use crate::uptime::Uptime;
 pub(super) struct GateOrders {
     /// Whether it begins with its first run.
     pub is_due: bool,
+    /// Whether the station may no longer go on in that, though it was due.
+    pub is_barred: bool,
     pub only_listens: bool,
     pub shut_out_from: Option<Run>,
 }
@@ -90,6 +92,9 @@ impl Gate {
     pub fn obey(&mut self, orders: GateOrders) {
         if let Some(committed) = self.offered.take_if(|_| orders.is_due) {
             self.next = Some(committed);
+        }
+        if let Some(barred) = self.next.take_if(|_| orders.is_barred) {
+            self.offered = Some(barred);
         }
         (self.shut_out_from, self.only_listens) = (orders.shut_out_from, orders.only_listens);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,6 +78,8 @@ pub(crate) struct State {
     pub has_lost_store: bool,
     /// Why the last mark is not in its file.
     pub mark_error: Option<String>,
+    /// The runs that the earlier voters are known to have played beside a forced vote.
+    pub rival_runs: Option<RangeInclusive<Run>>,
     pub faults: Faults,
     pub counts: Counts,
     chores: Chores,
@@ -214,12 +217,14 @@ impl State {
             saves: Saves::default(),
             has_lost_store: false,
             mark_error: None,
+            rival_runs: None,
             faults: Faults::default(),
             counts: Counts::default(),
             chores: Chores::default(),
             notifications: VecDeque::new(),
             has_news: false,
         };
+        state.note_rival_runs();
         // A crash may have left an old copy of the keys, or an ended epoch.
         state.chores.keys = true;
         let has_moved_on = state.keys_from >= state.identity.first_run();
@@ -435,11 +440,18 @@ impl State {
         (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
         self.changes.succeed(changes);
         (self.identity, self.pending, self.announcement_error) = (identity, None, None);
+        self.note_rival_runs();
         self.chores.is_settling_in = true;
         (self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
         self.tell(Notification::Changed);
         Ok(())
+    }
+
+    fn note_rival_runs(&mut self) {
+        if let Some(last) = self.node.run_beside_forced_vote() {
+            self.rival_runs = Some(self.identity.first_run()..=last);
+        }
     }
 
     /// Takes a reading that is behind. If the time before it has cost no key, and the fleet has not
@@ -515,6 +527,7 @@ impl State {
             is_on_gps: _,
             has_lost_store: _,
             mark_error: _,
+            rival_runs: _,
             faults: _,
             counts: _,
             notifications: _,

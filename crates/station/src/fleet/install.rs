@@ -16,7 +16,7 @@ use super::erasure::MENDED;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
-use super::unsaved::write_folder;
+use super::unsaved::{self, write_folder};
 use super::{Identity, RadioClock, Recovery, Roster};
 use crate::folder::create_private_file;
 use crate::{DiskStore, FileVolume, Folder};
@@ -115,6 +115,12 @@ fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
     Ok(())
 }
 
+/// The roster in an announcement, if the operator has signed it for the station in `folder`.
+pub fn announced(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Roster> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    Ok(epochs.last().read_announcement(bytes)?.0)
+}
+
 /// Installs an announcement that enters the mesh at this station.
 pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
     let arrival = Arrival {
@@ -171,6 +177,8 @@ pub(crate) enum Saving {
     IfPossible,
     /// A run is under way in that epoch, and has no time for so many syncs.
     Later,
+    /// The folder is only being read.
+    Never,
 }
 
 impl Arrival<'_> {
@@ -284,6 +292,10 @@ pub(crate) fn install_announcement(
     let mut files = erasing_stack(files)?;
     let marks = arrival.marks(standing).chain(is_mended.then_some(MENDED));
     files.extend(marks.map(|it| (it.into(), Vec::new().into())));
+    if arrival.saving == Saving::Never {
+        unsaved::keep(folder.epoch(card.roster.epoch), files);
+        return Ok(installed);
+    }
     if arrival.saving == Saving::Later && epochs.keep_unsaved(&card.roster, files.clone(), catalog)
     {
         return Ok(installed);

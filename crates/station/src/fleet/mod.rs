@@ -34,7 +34,8 @@ pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub(crate) use install::{Arrival, Saving, ShutOut, install_announcement};
 pub use install::{
-    Installed, WITH_OLD_FOLDERS, catch_up, hand_announcement, install_epoch, replace_lost_epochs,
+    Installed, WITH_OLD_FOLDERS, announced, catch_up, hand_announcement, install_epoch,
+    replace_lost_epochs,
 };
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;

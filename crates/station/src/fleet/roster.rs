@@ -351,6 +351,11 @@ impl Roster {
         self.ancestors == other.as_parent()
     }
 
+    /// Whether it is another child of the same parent.
+    pub fn is_rival_of(&self, other: &Roster) -> bool {
+        self.ancestors == other.ancestors && self.serial() != other.serial()
+    }
+
     /// The epoch that gave `id` its hardware. It is 0 for an id that is retired.
     pub fn joined_in(&self, id: StationId) -> u32 {
         self.joined.get(&id).copied().unwrap_or(0)
