@@ -513,9 +513,10 @@ def test_a_correction_goes_with_the_additions_that_cover_it_whatever_the_clock(
     assert last_word(camp, crew, "sample") == "counted" and camp.play()["sum"] == total
 
 
+@pytest.mark.parametrize("is_seen_in_old_epoch", [False, True])
 @pytest.mark.parametrize("ahead", [{"add": -30}, {"field": "priority", "set": 1}])
 def test_a_correction_keeps_its_cover_behind_a_request_that_is_busy(
-    camp: Camp, crew: Subscriber, ahead: dict[str, object]
+    camp: Camp, crew: Subscriber, ahead: dict[str, object], is_seen_in_old_epoch: bool
 ) -> None:
     camp.new_season(6)
     camp.play(2)
@@ -530,8 +531,14 @@ def test_a_correction_keeps_its_cover_behind_a_request_that_is_busy(
         **ahead | ({"date": last_date(crew)} if "add" in ahead else {}),
     )
     send(crew, "fix", "queued", add=-10, date=last_date(crew))
+    # The station then takes the addition before its first commit, and the corrections only after that.
+    if is_seen_in_old_epoch:
+        camp.start("0", f"station {ROVER} --channel nowhere")
+        camp.logged("gateway", "held up: the station has no time lock")
+        camp.kill("0")
     camp.stations(0)
-    # Whether the station takes the first before its next commit depends on the epoch that it starts in.
+    if is_seen_in_old_epoch:
+        crew.wait(FATE, key="sample", fate="waiting")
     time.sleep(2)
     assert [last_word(camp, crew, key) for key in ["fix", "ahead"]] == ["counted"] * 2
     assert camp.play()["sum"] == (10 if "add" in ahead else 40)

@@ -255,6 +255,11 @@ impl Delivery {
         (self.is_held || self.is_over()).then(|| Ack::new(receipt, self.is_repeat))
     }
 
+    /// The season that the station was in just before the last sending. No earlier one can count that sending.
+    pub fn season(&self) -> Option<u32> {
+        self.resend.as_ref()?.date.as_ref()?.season()
+    }
+
     /// What the station last said of the input.
     pub fn fate(&self) -> Option<&Fate> {
         self.fate.as_ref()

@@ -336,7 +336,8 @@ impl Requests {
                     .lock()
                     .range(..place)
                     .any(|it| it.1.is_overdue(next_run));
-                if !request.date_if_bare(&status) || may_grow && request.may_not_fit(&status) {
+                let is_dated = request.date_if_covered(&status) && request.date_if_bare(&status);
+                if !is_dated || may_grow && request.may_not_fit(&status) {
                     held_up.push(kind);
                     changed.extend((request != saved).then_some(request));
                     continue;

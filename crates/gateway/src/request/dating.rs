@@ -162,16 +162,18 @@ impl Request {
     }
 
     /// Dates a new correction with the additions that waited ahead of it, if those cover it. No earlier
-    /// run can count them, so it takes only from what they bring to their season.
+    /// run or season can count them, so it takes only from what they bring to theirs.
     ///
     /// While they are all uncounted, the station's date of `now` says how much goes on into a new season.
     pub fn follow<'a>(&mut self, ahead: impl Iterator<Item = &'a Request>, now: Option<Receipt>) {
         let Some(date) = self.date else { return };
-        let (mut sum, mut run) = (self.amount(), Run::MAX);
+        let (mut sum, mut run, mut season) = (self.amount(), Run::MAX, Some(u32::MAX));
         for other in ahead.filter(|it| it.field() == self.field() && it.amount() != 0) {
-            match other.delivery.as_ref().and_then(Delivery::ack) {
+            let delivery = other.delivery.as_ref();
+            match delivery.and_then(Delivery::ack) {
                 Some(ack) if ack.first_run > date.run => {
                     (sum, run) = (sum + other.amount(), run.min(ack.first_run));
+                    season = season.min(delivery.and_then(Delivery::season).filter(|_| !ack.repeat));
                 }
                 None if other.is_correction() && !other.is_over => sum += other.amount(),
                 _ => {}
@@ -179,8 +181,20 @@ impl Request {
         }
         if sum >= 0 {
             self.season_date = now.filter(|it| it.leap().unwrap_or(it.since().run) <= run);
-            self.date = Some(Stamp { run, ..date });
+            (self.date, self.covered_in) = (Some(Stamp { run, ..date }), season);
         }
+    }
+
+    /// Gives a correction the date of this `status`, if it is yet to be sent and its cover is of that season.
+    /// Returns false while the station recovers: it may put the correction off until its first commit of
+    /// the season, and after that it refuses any date from before.
+    pub fn date_if_covered(&mut self, status: &Status) -> bool {
+        if self.delivery.is_some() || self.covered_in != Some(status.season) {
+            return true;
+        }
+        let now = status.resend.clone().filter(|_| !status.recovering);
+        let now = now.and_then(|it| it.date);
+        now.map(|it| self.season_date = Some(it)).is_some()
     }
 
     /// Dates a correction that came with no date. A bridge may have held it since any season, so only the

@@ -84,6 +84,9 @@ pub(crate) struct Request {
     /// The station's own date of that time, which also names the season.
     #[serde(default)]
     season_date: Option<Receipt>,
+    /// No earlier season can count the additions that waited ahead of a correction, and cover it.
+    #[serde(default)]
+    covered_in: Option<u32>,
     /// When it came, if it had no date and its key may have been sent before. Until the station takes it.
     #[serde(default)]
     undated_at: Option<Stamp>,
@@ -239,6 +242,7 @@ impl Request {
             leap: None,
             taken: None,
             season_date: None,
+            covered_in: None,
             undated_at: None,
             edition: 0,
             asked_at: None,
