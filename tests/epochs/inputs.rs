@@ -22,12 +22,16 @@ fn a_change_that_no_run_has_committed_refuses_no_input() {
     }
 }
 
+fn lose_log(fleet: &Fleet) {
+    fleet.erase("fleet/station-2/state");
+    fs::remove_file(fleet.dir().join("fleet/station-2/identity/own-entry")).unwrap();
+}
+
 /// `rows-of-0.15.0.sh` has added 4 and 1,000 at rover 2.
 fn upgraded(is_log_lost: bool) -> Fleet {
     let mut fleet = Fleet::unpacked("rows-of-0.15.0");
     if is_log_lost {
-        fleet.erase("fleet/station-2/state");
-        fs::remove_file(fleet.dir().join("fleet/station-2/identity/own-entry")).unwrap();
+        lose_log(&fleet);
     }
     fleet.start_channel("virtual");
     let all = 0..fleet.scenario().stations.len();
@@ -45,15 +49,24 @@ fn a_row_from_before_the_upgrade_may_have_any_undated_key() {
 }
 
 #[test]
-#[should_panic(expected = "it is taken")]
-fn known_issue_a_total_hides_no_addition_whose_log_was_lost_before_the_upgrade() {
-    let answer = (upgraded(true).client(2)).send_total(&Total::new(2000), Duration::ZERO);
-    assert!(answer.is_err(), "it is taken");
+fn so_may_the_rows_that_go_on_from_it() {
+    let mut fleet = upgraded(true);
+    let after = fleet.status(2)["next_run"]["run"].as_u64().unwrap();
+    fleet.stations.remove(&2);
+    lose_log(&fleet);
+    fleet.switch_on(2);
+    fleet.await_epoch(2, 0);
+    fleet.play_until(after..after + 6, |run| fleet.result(2, run)["count"] == 8);
+    let answer = fleet.client(2).submit(&Submission::add(1000).key("salted"));
+    assert!(matches!(answer, Err(Error::Refused(it)) if it.error == "undated"));
 }
 
 #[test]
 fn a_total_hides_no_addition_from_before_the_upgrade() {
-    let fleet = upgraded(false);
+    [false, true].map(upgraded).iter().for_each(refuse_a_total);
+}
+
+fn refuse_a_total(fleet: &Fleet) {
     let send = |total: Total| fleet.client(2).send_total(&total, Duration::ZERO);
     let Err(Error::Refused(problem)) = send(Total::new(2000)) else {
         panic!("it is taken");

@@ -4,17 +4,18 @@
 //! Neither is synced. Each key has a checksum, and the trace is written last and has the number of keys. So after a
 //! power cut the two are an earlier state, or the list is known to be short, and the log completes it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use quiet_mesh_core::layout::{ListedKey, Trace};
-use quiet_mesh_core::{KEYS_KEPT, Node, Prepared, Record, StationId, Store, StoreError};
+use quiet_mesh_core::{KEYS_KEPT, Node, Prepared, Record, StationId, StoreError};
 use quiet_mesh_private::open_private;
 
-use crate::Folder;
 use crate::folder::overwrite;
+use crate::{DiskStore, Folder};
 
 /// A key's hash, its run, and the CRC-32 of both.
 const KEY_LEN: usize = 16;
@@ -39,7 +40,7 @@ impl KeyList {
         folder: &Folder,
         owner: (String, StationId),
         node: &mut Node,
-        store: &dyn Store,
+        store: &DiskStore,
     ) -> Result<Self, StoreError> {
         let [trace_path, list_path] = folder.traces();
         let saved = fs::read(&trace_path).ok();
@@ -58,8 +59,14 @@ impl KeyList {
         }
         let len = keys.len() as u64;
         let is_whole = traced_len.is_some_and(|it| it <= len);
+        // A refusal has no place in the log, which would say whether it came after the trace.
+        let mut refused = BTreeSet::new();
+        store.visit_refusals(|record, bytes| refused.extend(ListedKey::of(record, bytes)))?;
+        keys.iter().for_each(|it| _ = refused.remove(it));
+        let mut waiting = node.recall_trace(trace, (keys, is_whole), store)?;
+        waiting.extend(refused);
         Ok(KeyList {
-            waiting: node.recall_trace(trace, (keys, is_whole), store)?,
+            waiting,
             owner,
             len,
             trace_path,
@@ -73,7 +80,7 @@ impl KeyList {
             return Ok(());
         };
         let records = prepared.write().into_iter().flatten();
-        self.waiting.extend(records.filter_map(ListedKey::of));
+        (self.waiting).extend(records.filter_map(|(record, bytes)| ListedKey::of(*record, bytes)));
         if !self.waiting.is_empty() {
             let bytes = Vec::from_iter(self.waiting.iter().flat_map(encode));
             let file = open_private(&self.list_path, File::options().write(true).create(true))?;

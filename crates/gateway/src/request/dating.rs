@@ -173,7 +173,8 @@ impl Request {
             match delivery.and_then(Delivery::ack) {
                 Some(ack) if ack.first_run > date.run => {
                     (sum, run) = (sum + other.amount(), run.min(ack.first_run));
-                    season = season.min(delivery.and_then(Delivery::season).filter(|_| !ack.repeat));
+                    season =
+                        season.min(delivery.and_then(Delivery::season).filter(|_| !ack.repeat));
                 }
                 None if other.is_correction() && !other.is_over => sum += other.amount(),
                 _ => {}

@@ -77,21 +77,45 @@ fn an_undated_key_is_taken_if_the_row_is_too_small_to_have_it() {
     }
 }
 
-#[test]
-fn undated_keys_are_taken_again_after_a_day_or_in_a_new_season() {
-    for is_new_season in [false, true] {
-        let mut fleet = Fleet::new();
-        fleet.wipe(Lost);
-        fleet.play(2);
-        let day = 86_400_000_000_000_u64.div_ceil(fleet.0.fleet().timing().period_ns);
-        match is_new_season {
-            true => fleet.new_season(),
-            false => _ = fleet.play(day as usize - 1),
-        }
-        assert_eq!(fleet.offer_as_it_is(sample()), Err(Refusal::Undated));
-        fleet.play(2);
-        fleet.offer_as_it_is(sample()).unwrap();
+/// X has `sample` counted and loses its whole disk. It is then one or two runs from taking undated keys again.
+fn as_its_doubt_ends(is_new_season: bool) -> Fleet {
+    let mut fleet = Fleet::new();
+    fleet.offer_as_it_is(sample()).unwrap();
+    fleet.play(1);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    let day = 86_400_000_000_000_u64.div_ceil(fleet.0.fleet().timing().period_ns);
+    match is_new_season {
+        true => fleet.new_season(),
+        false => _ = fleet.play(day as usize - 1),
     }
+    fleet
+}
+
+#[test]
+fn undated_keys_are_taken_again_after_a_day_or_in_a_new_season_but_none_that_was_refused() {
+    for is_new_season in [false, true] {
+        let mut fleet = as_its_doubt_ends(is_new_season);
+        let doubted = by(3).key("doubted");
+        for input in [sample(), doubted.clone()] {
+            assert_eq!(fleet.offer_as_it_is(input), Err(Refusal::Undated));
+        }
+        let sum = fleet.play(2);
+        assert_eq!(fleet.offer_as_it_is(sample()), Err(Refusal::Undated));
+        fleet.offer_as_it_is(by(5).key("new")).unwrap();
+        let vouched = doubted.with_new_key(fleet.0[X].node.resend());
+        fleet.offer_as_it_is(vouched).unwrap();
+        assert_eq!(fleet.play(1), sum + 8);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_an_undated_key_that_comes_only_a_day_after_a_lost_disk_counts_once() {
+    let mut fleet = as_its_doubt_ends(false);
+    fleet.play(2);
+    _ = fleet.offer_as_it_is(sample());
+    assert_eq!(fleet.play(1), 105, "it counts twice");
 }
 
 #[test]

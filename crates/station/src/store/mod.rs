@@ -261,6 +261,15 @@ impl DiskStore {
         found.inspect_err(|fault| self.report(fault))
     }
 
+    /// Visits each [`Record::Refusal`].
+    pub(crate) fn visit_refusals(&self, mut visit: impl FnMut(Record, &[u8])) -> Result<(), Fault> {
+        let found = self.find(Record::Refusal(0).key().0, 0..=u64::MAX, |hash, value| {
+            visit(Record::Refusal(hash), value);
+            None::<()>
+        });
+        found.map(drop)
+    }
+
     /// The first index from this one on that has a record of this kind.
     fn first(&self, (kind, from): Key) -> Result<Option<u64>, Fault> {
         self.find(kind, from..=u64::MAX, |index, _| Some(index))

@@ -689,19 +689,27 @@ fn a_lost_correction_with_no_date_takes_nothing_from_the_next_season() {
     assert_eq!(problem(correct(&site)), "superseded");
 }
 
+/// A power cut may first take the list's end, with or without the trace's last write.
 #[test]
 fn a_refused_correction_is_not_taken_after_a_lost_log() {
-    let mut site = Site::start(&rovers(4));
-    let correct = |site: &Site| site.client(0).submit(&Submission::subtract(150).key("fix"));
-    assert_eq!(problem(correct(&site)), "underflow");
-    site.add(0, 200, "sample");
-    site.play_through(1);
-    site.stop(0);
-    fs::remove_file(log_of(&site)).unwrap();
-    fs::remove_file(site.folder(0).store()).unwrap();
-    site.start_stations([0]);
-    site.play_through(3);
-    assert_eq!(problem(correct(&site)), "undated");
+    for cut in [&[][..], &["key-list"], &["key-list", "log-trace"]] {
+        let mut site = Site::start(&rovers(4));
+        let correct = |site: &Site| site.client(0).submit(&Submission::subtract(150).key("fix"));
+        site.add(0, 100, "first");
+        let files = Vec::from_iter(cut.iter().map(|it| site.file(0, "identity").join(it)));
+        let earlier = Vec::from_iter(files.iter().map(|it| fs::read(it).unwrap()));
+        assert_eq!(problem(correct(&site)), "underflow");
+        site.play_through(0);
+        site.stop(0);
+        (files.iter().zip(earlier)).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+        site.start_stations([0]);
+        site.add(0, 100, "second");
+        site.play_through(2);
+        restart_with_no_log(&mut site, |_| {});
+        site.play_through(4);
+        assert_eq!(problem(correct(&site)), "undated", "{cut:?}");
+        send_bare(&site, 1, "new").unwrap();
+    }
 }
 
 #[test]

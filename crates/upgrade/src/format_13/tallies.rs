@@ -39,6 +39,14 @@ pub(super) fn convert(records: &mut Records, _: &Fleet, _: StationId) -> Result<
         log.note_change(field, before, input.change, input.number);
     }
     log.forgotten = forgotten(&log, tallies).map(Box::new);
+    let gap = (log.gaps.last().map(|it| it.row)).filter(|it| it.run >= log.season_from);
+    for (field, known) in tallies.into_iter().enumerate().take(log.fields.len()) {
+        if log.fields[field].kind == FieldKind::Tally
+            && (gap.is_some() || known != log.totals[field])
+        {
+            log.doubt_makeup(field, gap.unwrap_or(log.row));
+        }
+    }
     records.put(13, Record::Log.key(), &(lineage, log));
     Ok(())
 }

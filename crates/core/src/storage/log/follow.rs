@@ -7,7 +7,6 @@ use core::ops::Range;
 
 use super::closed::ClosedSeason;
 use super::key::Key;
-use super::makeup::Makeup;
 use super::records::{Given, Logged, State};
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;
@@ -77,14 +76,6 @@ impl Sight {
             clear(&mut values, &log.fields, FieldKind::Tally);
         }
         values
-    }
-
-    /// What its tallies are [made of](Makeup), in this season.
-    pub(super) fn makeup(&self) -> u32 {
-        match self.row.name.run < self.season_from {
-            true => 0,
-            false => self.row.makeup,
-        }
     }
 
     /// The run from which on an input that the row has was counted in the row's own season.
@@ -283,8 +274,8 @@ impl Log {
         if !is_own || is_new_season {
             let makeup = match is_own || name.run < sight.season_from {
                 true => 0,
-                false if sight.has_makeup => sight.makeup(),
-                false => self.known_makeup_word(sight.season),
+                false if sight.has_makeup => sight.row.makeup,
+                false => self.traced_makeup_word(name, sight.season),
             };
             self.take_makeups(name, makeup);
         }
@@ -368,7 +359,7 @@ impl Log {
         self.gaps.push(gap);
         let values = sight.base(self);
         for (field, &value) in values.iter().enumerate().take(self.fields.len()) {
-            let has_total = Makeup::of(sight.makeup(), field).has_total(value);
+            let has_total = self.makeups[field].has_total(value);
             if self.fields[field].kind != FieldKind::Tally || has_total {
                 self.may_have_been_set(field, stamp.run);
             }

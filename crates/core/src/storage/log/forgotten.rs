@@ -76,7 +76,7 @@ impl Log {
             *amount = match Makeup::of(sight.row.makeup, field) {
                 _ if self.fields[field].kind == FieldKind::Reading => row[field].max(*amount),
                 _ if self.fields[field].kind == FieldKind::Memo => 0,
-                Makeup::Totals if !sight.has_makeup && row[field] > 0 => u32::MAX,
+                _ if !sight.has_makeup => u32::MAX,
                 Makeup::Totals => *amount,
                 Makeup::Additions => amount.saturating_add(row[field].saturating_sub(known)),
                 Makeup::Corrected | Makeup::Mixed => u32::MAX,

@@ -147,8 +147,8 @@ impl Keeper {
         run: Run,
         edit: &mut Edit,
     ) -> Result<Result<Ack, Refusal>, StoreError> {
-        let input = &screened.input;
-        if let Some(refusal) = self.log.earlier_refusal(input, edit)? {
+        let (input, epoch) = (&screened.input, self.fleet.epoch());
+        if let Some(refusal) = (self.log).earlier_refusal(input, Stamp { epoch, run }, edit)? {
             return Ok(Err(refusal));
         }
         let season = self.fleet.season();

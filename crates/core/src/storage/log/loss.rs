@@ -37,7 +37,7 @@ struct Makeups {
 }
 
 /// The key of an addition or a correction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ListedKey {
     /// Its hash.
     pub hash: u64,
@@ -98,11 +98,11 @@ impl Trace {
 }
 
 impl ListedKey {
-    /// That of a record in a write, if it takes a key or refuses one for good.
-    pub fn of((record, bytes): &(Record, Vec<u8>)) -> Option<Self> {
-        match *record {
+    /// That of a `record` with these `bytes`, if it takes a key or refuses one for good.
+    pub fn of(record: Record, bytes: &[u8]) -> Option<Self> {
+        match record {
             Record::Input(_) => record.decode::<Logged>(bytes).ok()?.listed_key(),
-            Record::Refusal(hash) if is_verdict(*record, bytes) => Some(ListedKey { hash, run: 0 }),
+            Record::Refusal(hash) if is_verdict(record, bytes) => Some(ListedKey { hash, run: 0 }),
             _ => None,
         }
     }
@@ -200,10 +200,12 @@ impl Log {
         }));
     }
 
-    /// What a lost log's trace says of the tally with this `name`, in `season`.
-    pub(super) fn traced_makeup(&self, name: &str, season: u32) -> Option<Makeup> {
+    /// What a lost log's trace says of the tally with this `name` in `season`, if that log has written the `row`.
+    pub(super) fn traced_makeup(&self, row: Name, name: &str, season: u32) -> Option<Makeup> {
+        self.listed_with(row)?;
         let makeups = Some(&self.loss.as_ref()?.makeups).filter(|it| it.season == season)?;
-        (makeups.of_fields.iter()).find_map(|it| (it.0 == name).then_some(it.1))
+        let listed = makeups.of_fields.iter().find(|it| it.0 == name);
+        Some(listed.map_or(Makeup::Totals, |it| it.1))
     }
 
     /// The keys that it has taken since a write in run `written`, and perhaps a few before.

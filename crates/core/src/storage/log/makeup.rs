@@ -26,7 +26,7 @@ pub enum Makeup {
     Additions,
     /// Additions and corrections.
     Corrected,
-    /// Totals, and additions or corrections.
+    /// Totals, and additions or corrections. So it is called too if nothing tells.
     Mixed,
 }
 
@@ -59,14 +59,14 @@ impl Log {
         self.makeups.iter().enumerate().map(shifted).sum()
     }
 
-    /// The least that another log's row of `season` has had, if it does not say.
-    pub(super) fn known_makeup_word(&self, season: u32) -> u32 {
-        let known = |(at, field): (usize, &Field)| {
-            let own = (self.season == season).then_some(self.makeups[at]);
-            let makeup = self.traced_makeup(&field.name, season).or(own);
-            makeup_at(makeup.unwrap_or_default() as u32, at)
+    /// The same for another log's `row` of `season`, which does not say. Unless that log has left a trace, it
+    /// may have had anything.
+    pub(super) fn traced_makeup_word(&self, row: Name, season: u32) -> u32 {
+        let traced = |(at, field): (usize, &Field)| {
+            let makeup = self.traced_makeup(row, &field.name, season);
+            makeup_at(makeup.unwrap_or(Makeup::Mixed) as u32, at)
         };
-        self.fields.iter().enumerate().map(known).sum()
+        self.fields.iter().enumerate().map(traced).sum()
     }
 
     /// Notes that the input with `number` has made this `change` to `field`, which held `before`.
@@ -82,6 +82,13 @@ impl Log {
         };
         let input = mix(number.session, number.serial);
         self.revisions.0[field] = revision(mix(self.revisions.0[field].into(), input));
+    }
+
+    /// Notes that the tally in `field` goes on from the row with this `name`, of whose makeup nothing tells.
+    pub fn doubt_makeup(&mut self, field: usize, name: Name) {
+        let row = mix(count(name.run), name.term);
+        self.makeups[field] = Makeup::Mixed;
+        self.revisions.0[field] = revision(mix(self.revisions.0[field].into(), row));
     }
 
     /// Begins afresh from the row with this `name` and `word`. Nothing says which additions another log has put in it.

@@ -3,8 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Log;
 use super::receipt::digest_of_body;
+use super::{Log, Stamp};
 use crate::basics::IS_SMALL;
 use crate::storage::store::{Edit, load};
 use crate::{Input, Record, Refusal, Run, Store, StoreError};
@@ -31,23 +31,29 @@ enum Cause {
     SeasonClosed,
     /// A lost log had the key from this run on. It is filed under the complement of the key's hash.
     Lost(Run),
+    /// It stands only for a sending that still has no date.
+    Undated,
 }
 
-/// Whether the `bytes` of this [`Record::Refusal`] are a refusal of the log's own.
+/// Whether the `bytes` of this [`Record::Refusal`] are a refusal that no date can lift.
 pub(super) fn is_verdict(record: Record, bytes: &[u8]) -> bool {
-    (record.decode::<Refused>(bytes)).is_ok_and(|it| !matches!(it.cause, Cause::Lost(_)))
+    (record.decode::<Refused>(bytes))
+        .is_ok_and(|it| !matches!(it.cause, Cause::Lost(_) | Cause::Undated))
 }
 
 impl Log {
-    /// How `input` was refused before, if it was.
+    /// How `input`, which comes `now`, was refused before, if that stands.
     pub(super) fn earlier_refusal(
         &self,
         input: &Input,
+        now: Stamp,
         store: &dyn Store,
     ) -> Result<Option<Refusal>, StoreError> {
         let find = |hash| load::<Refused>(store, Record::Refusal(hash));
         let refused = input.key_hash().map_or(Ok(None), find)?;
         let refused = refused.filter(|it| it.body == digest_of_body(&input.field, input.change));
+        let is_undated = || (input.key_since(now)).is_some_and(|it| self.is_within_watermark(it));
+        let refused = refused.filter(|it| !matches!(it.cause, Cause::Undated) || is_undated());
         let field = input.field.clone();
         Ok(refused.map(|it| match it.cause {
             Cause::Overflow { max } => Refusal::Overflow { field, max },
@@ -55,7 +61,7 @@ impl Log {
             Cause::Superseded => Refusal::Superseded,
             Cause::Overtaken => Refusal::Overtaken,
             Cause::SeasonClosed => Refusal::SeasonClosed,
-            Cause::Lost(_) => Refusal::Undated,
+            Cause::Lost(_) | Cause::Undated => Refusal::Undated,
         }))
     }
 
@@ -93,6 +99,7 @@ impl Log {
             Refusal::Superseded => Cause::Superseded,
             Refusal::Overtaken => Cause::Overtaken,
             Refusal::SeasonClosed => Cause::SeasonClosed,
+            Refusal::Undated => Cause::Undated,
             _ => return,
         };
         if let Some(hash) = input.key_hash().filter(|_| !IS_SMALL) {
