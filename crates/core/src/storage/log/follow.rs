@@ -348,7 +348,7 @@ impl Log {
             is_handover: left.is_some(),
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");
-        let listed = self.listed_with(row);
+        let listed = (self.listed_with(row)).or(self.listed_if_none_is_added(sight));
         self.raise_watermark(stamp);
         self.listed = listed;
         self.forget_keys(sight, stamp);

@@ -11,12 +11,13 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::follow::Sight;
 use super::makeup::Makeup;
 use super::records::{Logged, State};
 use super::refused::is_verdict;
 use super::{Log, Stamp, Stint};
 use crate::snapshot::rows::Name;
-use crate::{Record, Run, Store, StoreError};
+use crate::{Field, FieldKind, Record, Run, Store, StoreError};
 
 /// What one write of the log leaves outside it. An older one, or none, only says less.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +134,20 @@ impl Log {
         let lost = self.loss.as_ref()?.listed.as_ref()?;
         let is_listed = row.run <= lost.through || lost.stints.iter().any(|it| it.wrote(row));
         is_listed.then(|| lost.keys.join(self.listed_keys()))
+    }
+
+    /// The same if the row in `sight` shows that it has had no addition and no correction beyond the log's own.
+    pub(super) fn listed_if_none_is_added(&self, sight: &Sight) -> Option<Listed> {
+        let is_of_season = self.season == sight.season && sight.row.name.run >= sight.season_from;
+        let is_unchanged = |(at, field): (usize, &Field)| {
+            let (makeup, value) = (Makeup::of(sight.row.makeup, at), sight.row.values[at]);
+            field.kind != FieldKind::Tally
+                || value == self.base[at]
+                    && (makeup == Makeup::Additions || makeup == Makeup::Totals && value == 0)
+        };
+        let is_sure = sight.has_makeup && !sight.row.name.salt.is_none();
+        (is_sure && is_of_season && self.fields.iter().enumerate().all(is_unchanged))
+            .then(|| self.listed_keys())
     }
 
     /// The earliest sending that a row may have, of a key from `since` on that is neither in the log nor on the list.
