@@ -104,6 +104,15 @@ impl Node {
         }
     }
 
+    /// Says that the folder is a copy, so that a later log may be gone. Call it before the first
+    /// [`advance`](Self::advance).
+    pub fn doubt_log(&mut self) {
+        let log = &mut self.account.saver.keeper.log;
+        if log.loss.is_none() {
+            log.note_loss(None);
+        }
+    }
+
     /// When such a key was sent, or may turn out to have been.
     pub fn lapse(&self) -> Option<Lapse> {
         let saver = &self.account.saver;

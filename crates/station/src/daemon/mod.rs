@@ -151,6 +151,7 @@ impl Daemon {
         }
         if binding.is_copy(folder) {
             node.doubt_open_orders();
+            node.doubt_log();
         }
         let binding = binding.after_start(folder, machine, node.snapshot_runs());
         if binding.is_in_doubt() {
