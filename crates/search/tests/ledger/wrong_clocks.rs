@@ -234,3 +234,20 @@ fn an_image_from_an_earlier_epoch_takes_no_receipt_for_a_wrong_clock_s() {
     fleet.play(3);
     assert!(fleet.is_lost(&asked.unwrap().receipt));
 }
+
+/// X has been off, so it is sure only of a run of the old season.
+#[test]
+fn an_input_that_a_season_s_first_commit_counts_from_an_unproven_clock_is_counted_after_a_lost_log()
+{
+    let mut fleet = Fleet::new();
+    fleet.0.crash(X);
+    fleet.play(3);
+    fleet.restart(X);
+    fleet.new_season();
+    let receipt = fleet.add(500);
+    assert!(receipt.leap().is_some());
+    assert_eq!(fleet.play(1), 500);
+    fleet.wipe(Lost);
+    assert_eq!(fleet.play(2), 500);
+    assert_eq!(fleet.fate(&receipt), Fate::Counted { run: 4 });
+}

@@ -363,7 +363,7 @@ impl Inquiry {
                 receipt.number.is_some() && receipt.clues.season == Some(log.season.into());
             let counted_from = match receipt.was_new_to(gap.row.term) {
                 true => first_run,
-                false => receipt.since().run.min(first_run),
+                false => self.since_of(receipt).run.min(first_run),
             };
             return match gap
                 .row
