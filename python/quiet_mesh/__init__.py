@@ -24,7 +24,7 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import Knowledge, Line, Note, first_sending, last_seen, note_sending
+from .notes import Knowledge, Line, Note, first_sending, last_seen, note_sending, was_first
 
 Json = dict[str, Any]
 _VERDICTS = ("superseded", "underflow", "overflow")
@@ -253,11 +253,15 @@ class Station(Sender):
         note = partial(Note, self.state, status["fleet"], status["station"])
         unsure: list[Json] = []
         known = Knowledge.PARTIAL
-        if call.must_note:
+        is_undated = not call.is_new and "add" in body and "unanswered" not in body
+        if call.must_note or is_undated:
             with suppress(*_NOTE_ERRORS):
                 known = note_sending(note, status, body["key"], self._keys)
                 unsure = note(body["key"], "unsure/").read()
-                call.is_new |= known == Knowledge.WHOLE and not unsure
+                call.is_new |= known == Knowledge.WHOLE and call.must_note and not unsure
+        is_whole = is_undated and known == Knowledge.WHOLE
+        if is_whole and unsure and was_first(unsure[0], status.get("lapse")):
+            body.update(_of_a_station(unsure[0]))
         if unsure and _needs_date(body):
             resend["date"] = body["date"] = unsure[0]["date"]
         if _needs_date(body):
@@ -276,7 +280,7 @@ class Station(Sender):
             with suppress(*_NOTE_ERRORS):
                 note(body["key"], "unsure/").append(resend, only_after=0)
                 call.must_note = False
-        body.update(self._note(status, resend, call))
+        body.update(_of_a_station(self._note(status, resend, call)))
         # An earlier station knows no such field.
         if "date" in body and "down_from" in status:
             body.setdefault("first_date", True)
@@ -407,6 +411,11 @@ class Station(Sender):
                 note(report["id"], "withdrawn/").append(text)
         is_open = report["fate"] in ("waiting", "carried", "withdrawing", "no-record")
         return None if is_open else report
+
+
+def _of_a_station(line: Json) -> Json:
+    """A line of the notes, without what a sending by MQTT has for its gateway."""
+    return {it: line[it] for it in ("unanswered", "epoch", "date", "first_date") if it in line}
 
 
 def _needs_date(body: Json) -> bool:

@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from paho.mqtt.client import Client, MQTTMessage
 
 from . import _NOTE_ERRORS, Json, Refused, Sender
-from .notes import Note, first_sending, note_mqtt_sending
+from .notes import Note, first_sending, note_mqtt_sending, was_first
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
@@ -113,7 +113,7 @@ class _Call:
     def hear(self, name: str, news: Any, is_retained: bool) -> None:
         """Runs on paho's thread."""
         if name == "keys/date":
-            resend = {it: news["resend"][it] for it in _RESEND if it in news["resend"]}
+            resend = _of_a_gateway(news["resend"])
             ages = [(str(date), float(age)) for date, age in news.get("dates", [])]
             date = _Date(
                 _seen(news),
@@ -160,7 +160,7 @@ class _Call:
                 pass
             elif news.get("error") == "undated" and self._fleet and not was_asked:
                 was_asked = True
-                self._publish(self._first.get(self._fleet, {}))
+                self._publish(self._first.get(self._fleet, self._dated(self._fleet)))
             else:
                 self._note_answer(news)
                 if news.get("final"):
@@ -214,31 +214,42 @@ class _Call:
             return self._first.get(fleet, {}) | self._noted_order()
         if fleet in self._first:
             return self._first[fleet]
-        dated = {"date": self._wait.date(fleet)} if self._wait else {}
-        undated = _AT_ANY_TIME if self.is_sent or self._read("") else {}
+        dated = self._dated(fleet)
+        unsure = self._read(fleet, "unsure/")
+        undated = _AT_ANY_TIME if self.is_sent and not unsure or self._read("") else {}
         resend = date.resend | dated | undated
-        is_new = self._is_new
+        is_whole = False
         try:
             now = {"epoch": date.resend["epoch"], "run": date.resend["unanswered"]}
             dates = Note(self.to.state, fleet, self.to.station, "", "sent/")
-            is_new |= note_mqtt_sending(dates, now, date.lapse, date.taken)
+            is_whole = note_mqtt_sending(dates, now, date.lapse, date.taken)
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
+        is_noted = bool(first_sending(self._read(fleet)))
+        if (
+            unsure
+            and not is_noted
+            and (self._is_new or is_whole and was_first(unsure[0], date.lapse))
+        ):
+            return self._first.setdefault(fleet, dated | _of_a_gateway(unsure[0]))
         # Notes that were lost with the log have no date to give, so the gateway decides.
-        if not is_new and "add" in self.body and not first_sending(self._read(fleet)):
-            return self._first.setdefault(fleet, dated)
+        if "add" in self.body and not (self._is_new or is_noted or is_whole and not unsure):
+            with suppress(*_NOTE_ERRORS):
+                self._note(fleet, "unsure/").append(resend, only_after=0)
+            return dated
         try:
             first = first_sending(earlier := self._note(fleet).append(resend))
             self._lines = None if first else len(earlier) + 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             first = first_sending(self._read(fleet)) or resend | _AT_ANY_TIME
-        self._first[fleet] = (
-            dated | {it: first[it] for it in _RESEND if it in first} if first else resend
-        )
+        self._first[fleet] = dated | _of_a_gateway(first) if first else resend
         # A date would have a reading lose to one that another thread sends meanwhile.
         needs_date = date.is_needed and "add" in self.body
         return self._first[fleet] if first or undated or needs_date else dated
+
+    def _dated(self, fleet: str) -> Json:
+        return {"date": self._wait.date(fleet)} if self._wait else {}
 
     def _note_answer(self, answer: Json) -> None:
         if self.kind == "order":
@@ -289,6 +300,10 @@ class _Date(NamedTuple):
     is_needed: bool
     lapse: Json | None
     taken: int
+
+
+def _of_a_gateway(line: Json) -> Json:
+    return {it: line[it] for it in _RESEND if it in line}
 
 
 def _seen(news: Json) -> Json:

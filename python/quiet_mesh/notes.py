@@ -147,6 +147,15 @@ def note_mqtt_sending(
     return bool(is_log_as_old or time.time() > visits[0].get("unsure_until", 0))
 
 
+def was_first(unsure: dict[str, Any], lapse: dict[str, Any] | None) -> bool:
+    """Whether an `unsure` sending was the first, for notes that are whole.
+
+    It was in doubt only because the station had yet to recover, if that has lost no key since.
+    """
+    date = {"epoch": unsure["epoch"], "run": unsure["unanswered"]}
+    return lapse is not None and not _is_within(date, lapse | {"after": None})
+
+
 def _is_within(date: dict[str, int], lapse: dict[str, Any]) -> bool:
     after, until = -1 if lapse["after"] is None else lapse["after"], lapse["until"]
     return bool(after < date["run"] <= until["run"] and date["epoch"] <= until["epoch"])

@@ -544,6 +544,21 @@ def test_a_correction_keeps_its_cover_behind_a_request_that_is_busy(
     assert camp.play()["sum"] == (10 if "add" in ahead else 40)
 
 
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_a_delayed_correction_takes_nothing_from_an_addition_after_its_date(
+    camp: Camp, crew: Subscriber, is_dated: bool
+) -> None:
+    camp.run(f"submit {ROVER} --add 100")
+    date = last_date(crew)
+    camp.new_season(4)
+    camp.catch_up(5)
+    until(lambda: last_date(crew).startswith("7"))
+    dated = {"date": last_date(crew)} if is_dated else {}
+    send(crew, "new", "waiting", "input", add=70, **dated)
+    send(crew, "fix", "refused", add=-40, date=date)
+    assert camp.play()["sum"] == 70
+
+
 def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
     camp: Camp, crew: Subscriber
 ) -> None:

@@ -11,7 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 from conftest import DATE, FATE, OWN, Camp, Subscriber, until
-from quiet_mesh import Json, Refused, Unconfirmed
+from quiet_mesh import Json, Refused, Station, Unconfirmed
 from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway, _Call
 
 Call = Callable[[Gateway], Json]
@@ -100,6 +100,43 @@ def test_a_key_counts_once_though_only_its_sender_knows_it(
     assert last_word(camp, lambda it: it.add(5, key="old")) == "unknown"
     assert last_word(camp, lambda it: it.add(10, key="new")) == "counted"
     assert camp.play()["sum"] == 15
+
+
+def test_a_key_that_went_by_mqtt_can_be_repeated_at_the_station(
+    camp: Camp, crew: Subscriber
+) -> None:
+    assert last_word(camp, lambda it: it.add(5, key="k")) == "counted"
+    assert Station("fleet/station-0", 150).add(5, key="k")["fate"] == "counted"
+    assert camp.play()["sum"] == 5
+
+
+def restart_both(camp: Camp, crew: Subscriber) -> Subscriber:
+    """Until the next commit, nothing shows that the rover is no image, and the notes are none either."""
+    stop_gateway(camp, crew)
+    camp.kill("0")
+    camp.stations(0)
+    return connect(camp)
+
+
+def test_a_key_that_first_came_in_a_recovery_counts_once(camp: Camp, crew: Subscriber) -> None:
+    assert last_word(camp, lambda it: it.add(1, key="first")) == "counted"
+    camp.catch_up(2)
+    line = restart_both(camp, crew)
+    until(lambda: attempt(line, lambda it: it.add(5, key="k")) or line.texts(FATE))
+    until(lambda: camp.play()["sum"] == 6)
+    lose_everything(camp)
+    assert last_word(camp, lambda it: it.add(5, key="k")) != "counted"
+    assert camp.play(2)["sum"] == 6
+
+
+def test_notes_vouch_for_a_key_that_first_comes_after_a_loss_and_a_restart(
+    camp: Camp, crew: Subscriber
+) -> None:
+    assert last_word(camp, lambda it: it.add(100, key="old")) == "counted"
+    line = restart_both(camp, lose_everything(camp))
+    until(lambda: attempt(line, lambda it: it.add(5, key="new")) or line.texts(FATE))
+    assert last_word(camp, lambda it: it.add(5, key="new")) == "counted"
+    assert camp.play()["sum"] == 105
 
 
 def test_a_repeated_reading_goes_over_no_later_one(camp: Camp, crew: Subscriber) -> None:

@@ -309,3 +309,23 @@ def test_a_correction_that_waits_with_no_date_file_is_of_the_log_s_season(camp: 
     with pytest.raises(TimeoutError):
         station.add(-3, key="python")
     assert (camp.processes["submit"].wait(150), camp.play()["sum"]) == (0, 67)
+
+
+@pytest.mark.parametrize("is_new_process", [False, True])
+def test_notes_vouch_for_a_key_that_first_comes_after_a_loss_and_a_restart(
+    camp: Camp, is_new_process: bool
+) -> None:
+    camp.play()
+    camp.run(f"submit {ROVER} --add 100 --key old")
+    camp.play()
+    camp.recover_from_a_lost_log()
+    camp.catch_up(1)
+    camp.kill("0")
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    station = Station(ROVER, timeout=0)
+    for _ in range(3):
+        with suppress(TimeoutError):
+            (Station(ROVER, timeout=0) if is_new_process else station).add(5, key="new")
+        camp.catch_up(1)
+    assert camp.play()["sum"] == 105

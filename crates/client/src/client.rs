@@ -114,10 +114,7 @@ impl Client {
             Err(error) => {
                 if error.may_have_acted() {
                     // This sending's date must not pass for that of the first.
-                    if !delivery.noting.is_sure
-                        && delivery.submission().add.is_some()
-                        && delivery.submission().unanswered.is_none()
-                    {
+                    if delivery.is_unsure() {
                         delivery.may_have_been_sent(&notes::at_any_time());
                     }
                     delivery.unanswered(now.run);
@@ -179,14 +176,19 @@ impl Client {
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
         delivery.noting.is_sure |= self.trusts_keys;
-        let folder = self.notes.as_ref().filter(|_| delivery.needs_notes());
+        let folder = self.notes.as_ref();
+        let folder = folder.filter(|_| delivery.needs_notes() || delivery.is_unsure());
         let unsure = (folder.filter(|_| delivery.submission().add.is_some()))
             .map(|it| Note::under("unsure/", it, status, delivery.key()));
         let earlier = unsure.as_ref().and_then(|it| it.read::<Resend>().pop());
         let list = |since| self.checksums_since(since);
         let known = folder.map(|it| notes::note_sending(it, status, delivery.key(), list));
         let known = known.transpose()?.unwrap_or(Knowledge::Partial);
-        delivery.noting.is_sure |= known == Knowledge::Whole && earlier.is_none();
+        if known == Knowledge::Whole {
+            delivery.noting.is_sure |= earlier.is_none() && delivery.needs_notes();
+            (earlier.iter().filter(|it| notes::was_first(it, status)))
+                .for_each(|it| delivery.was_noted(it, true));
+        }
         let earlier_date =
             (earlier.clone().and_then(|it| it.date)).filter(|_| delivery.needs_date());
         let (mut resend, wait) = (
@@ -196,7 +198,7 @@ impl Client {
         if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
             resend.date.clone_from(&wait);
         }
-        if let Some(note) = unsure.filter(|_| !delivery.noting.is_sure) {
+        if let Some(note) = unsure.filter(|_| !delivery.noting.is_sure && delivery.noting.is_due) {
             // A later process must not take this sending for the first, if there may have been one before.
             let has_lost = status.forgot_keys
                 || status.lapse.is_some_and(|it| it.after.is_none())

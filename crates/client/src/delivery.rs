@@ -105,6 +105,12 @@ impl Delivery {
         !self.noting.is_new && self.last_sent.is_none() && self.submission.unanswered.is_none()
     }
 
+    /// Whether it changes a tally, and so far has no date for its key.
+    pub(crate) fn is_unsure(&self) -> bool {
+        let sent = &self.submission;
+        !self.noting.is_sure && sent.add.is_some() && sent.unanswered.or(sent.replaces).is_none()
+    }
+
     /// Goes on with an earlier delivery, from its [`Self::resume_with`].
     ///
     /// The input is first sent as one that was unanswered. So the station says whether its disk has

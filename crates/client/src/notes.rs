@@ -9,7 +9,8 @@
 //!
 //! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted. They show whether the notes have
 //! outlived a log, and which keys it had from others. Only then is a key that they lack known to be new. Any other's
-//! sending is noted under `FLEET/STATION/unsure/KEY-IN-HEX`, which dates a correction and vouches for nothing.
+//! sending is noted under `FLEET/STATION/unsure/KEY-IN-HEX`, which dates a correction. It vouches for nothing, unless
+//! it [turns out](was_first) to have been the first.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -100,6 +101,13 @@ pub(crate) fn note_sending(
         true => Knowledge::Whole,
         false => Knowledge::Partial,
     })
+}
+
+/// Whether an `unsure` sending was the first, for notes that are whole. It was in doubt only because the station had
+/// yet to recover, if that has lost no key since.
+pub(crate) fn was_first(unsure: &Resend, status: &Status) -> bool {
+    let (epoch, run) = (unsure.epoch, unsure.unanswered);
+    (status.lapse).is_some_and(|it| !it.until.covers(Stamp { epoch, run }))
 }
 
 /// The earliest sending in `lines` that the station may have taken, and whether it was noted first.

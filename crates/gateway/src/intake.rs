@@ -143,6 +143,7 @@ impl Batch {
         requests: &Requests,
         keys: &Keys,
     ) -> Result<()> {
+        request.note_publishing(not_before.since().run);
         let may_be_repeat = request.kind == Kind::Input && !request.is_dated(self.reading);
         // This process would have any key that was first sent after a date of its own.
         if since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process) {

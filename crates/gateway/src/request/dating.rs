@@ -10,6 +10,13 @@ use super::{Body, First, Kind, Request, SHUT_OUT};
 use crate::clock::Reading;
 
 impl Request {
+    /// Its message was published `not_before` some run. Call it while it has all that its sender said.
+    pub fn note_publishing(&mut self, not_before: Run) {
+        let date = self.first.date.as_ref().map(|it| it.since());
+        let own = date.or(self.first.since).map_or(0, |it| it.run);
+        self.not_before = own.max(if self.is_correction() { 0 } else { not_before });
+    }
+
     /// Its key first came at `since`, and this message no earlier than `now`.
     pub fn arrive(&mut self, [since, now]: [Stamp; 2], reading: Option<Reading>) {
         self.since = Some(since);
@@ -170,8 +177,10 @@ impl Request {
         let (mut sum, mut run, mut season) = (self.amount(), Run::MAX, Some(u32::MAX));
         for other in ahead.filter(|it| it.field() == self.field() && it.amount() != 0) {
             let delivery = other.delivery.as_ref();
+            // A correction that was long on its way cannot be meant for an addition from after its date.
+            let is_meant = other.is_correction() || other.not_before <= self.not_before;
             match delivery.and_then(Delivery::ack) {
-                Some(ack) if ack.first_run > date.run => {
+                Some(ack) if ack.first_run > date.run && is_meant => {
                     (sum, run) = (sum + other.amount(), run.min(ack.first_run));
                     season =
                         season.min(delivery.and_then(Delivery::season).filter(|_| !ack.repeat));

@@ -84,6 +84,9 @@ pub(crate) struct Request {
     /// The station's own date of that time, which also names the season.
     #[serde(default)]
     season_date: Option<Receipt>,
+    /// It was first published after a date of this run. For a correction, that is its sender's own.
+    #[serde(default)]
+    not_before: Run,
     /// No earlier season can count the additions that waited ahead of a correction, and cover it.
     #[serde(default)]
     covered_in: Option<u32>,
@@ -242,6 +245,7 @@ impl Request {
             leap: None,
             taken: None,
             season_date: None,
+            not_before: 0,
             covered_in: None,
             undated_at: None,
             edition: 0,

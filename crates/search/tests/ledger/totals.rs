@@ -315,6 +315,20 @@ fn a_total_that_follows_a_waiting_correction_waits_too() {
     assert_eq!((report.fate, report.counted), (TotalFate::Counted, 150));
 }
 
+/// Only the correction would be sent again after a lost log.
+#[test]
+fn so_does_one_that_the_tally_had_reached_before_that_correction() {
+    for (added, count) in [(0, 100), (60, 80)] {
+        let mut fleet = Fleet::with_a_total();
+        fleet.add(-50);
+        fleet.add(added);
+        let total = total_of(0, count, fleet.refuse_total(0, count).1);
+        assert_eq!(fleet.offer_total(&total).unwrap().fate, TotalFate::Waiting);
+        fleet.play(1);
+        assert_eq!(fleet.offer_total(&total).unwrap().fate, TotalFate::Counted);
+    }
+}
+
 /// The writer's old messages come again at any time. No run may count more than it has sent in that
 /// season, nor less than it was told is counted.
 #[test]

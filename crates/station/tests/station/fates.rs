@@ -773,6 +773,60 @@ fn notes_that_have_outlived_a_log_vouch_for_a_new_key() {
     assert_eq!(site.census(1, 3), (4, 15));
 }
 
+/// The restart's own lapse has no sending, and hides the earlier one until the next commit.
+#[test]
+fn so_do_they_for_one_that_first_comes_after_a_restart() {
+    for is_new_process in [false, true] {
+        let mut site = Site::start(&rovers(4));
+        let delivery = |key| Delivery::new(Submission::add(5).key(key));
+        let send = |site: &Site, it: &mut _| site.client(0).advance(it, Duration::ZERO);
+        send(&site, &mut delivery("before")).unwrap();
+        site.play_through(0);
+        site.restart_wiped(0);
+        site.play_through(3);
+        site.stop(0);
+        site.start_stations([0]);
+        let mut after = delivery("after");
+        assert_eq!(problem(send(&site, &mut after)), "busy");
+        site.play_through(4);
+        site.report(0, 4);
+        if is_new_process {
+            after = delivery("after");
+        }
+        send(&site, &mut after).unwrap();
+        site.play_through(5);
+        assert_eq!(site.census(1, 5), (4, 10));
+
+        site.restart_wiped(0);
+        site.play_through(7);
+        site.report(0, 7);
+        _ = send(&site, &mut delivery("after"));
+        site.play_through(8);
+        assert_eq!(site.census(1, 8), (4, 10));
+    }
+}
+
+/// As from a backup of all its files.
+#[test]
+fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
+    let mut site = Site::start(&rovers(4));
+    let (folder, aside) = (site.folder(0).path().to_owned(), site.path("aside"));
+    site.play_through(0);
+    site.stop(0);
+    copy_folder(&folder, &aside);
+    site.start_stations([0]);
+    site.add(0, 20, "lost");
+    site.play_through(2);
+    site.stop(0);
+    fs::remove_dir_all(&folder).unwrap();
+    copy_folder(&aside, &folder);
+    site.start_stations([0]);
+    assert_eq!(send_bare(&site, 1, "new"), Err("busy".into()));
+    site.play_through(4);
+    assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
+    assert_eq!(site.client(0).dropped().unwrap(), []);
+}
+
 fn log_of(site: &Site) -> PathBuf {
     site.file(0, "identity/own-entry")
 }

@@ -193,6 +193,8 @@ impl Inquiry {
     ) -> Result<Result<TotalReport, Refusal>, StoreError> {
         let log = &self.keeper.log;
         let last = log.as_last_total(total, store)?;
+        let behind_correction =
+            total.revision != 0 && log.has_pending_correction(&total.field, store)?;
         Ok(total.resolve(&log.fields).and_then(|it| match it {
             (
                 field,
@@ -203,7 +205,7 @@ impl Inquiry {
             ) => log.report_total(
                 field,
                 (season, count),
-                (total.revision, last),
+                (total.revision, last, behind_correction),
                 self.open_run,
             ),
             _ => panic!("only a total has a report"),

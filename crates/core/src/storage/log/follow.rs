@@ -16,7 +16,7 @@ use crate::snapshot::entry::clear;
 use crate::snapshot::handovers::Handover;
 use crate::snapshot::rows::Row;
 use crate::storage::store::Edit;
-use crate::{Change, Field, FieldKind, MAX_FIELDS, Record, Run, StoreError};
+use crate::{Change, Field, FieldKind, MAX_FIELDS, Record, Run, Store, StoreError};
 
 /// The log keeps so many gaps, handovers, and sixteen times as many last rows. Losing one costs an `unknown`.
 const MOST_GAPS: usize = 64;
@@ -212,17 +212,22 @@ impl Log {
     }
 
     /// Whether an input to a tally is pending.
-    pub(super) fn has_pending_tally(&self, edit: &Edit) -> Result<bool, StoreError> {
+    pub(super) fn has_pending_tally(&self, store: &dyn Store) -> Result<bool, StoreError> {
+        self.has_pending(store, |it| it.change.kind() == FieldKind::Tally)
+    }
+
+    /// Whether a pending input `is_meant`.
+    pub(super) fn has_pending(
+        &self,
+        store: &dyn Store,
+        is_meant: impl Fn(&Logged) -> bool,
+    ) -> Result<bool, StoreError> {
         if Some(self.last_due) <= self.row.run {
             return Ok(false);
         }
-        for place in self.first_pending(edit)?..self.len {
-            let is_meant = |it: Logged| {
-                it.state == State::Held
-                    && it.change.kind() == FieldKind::Tally
-                    && Some(it.due) > self.row.run
-            };
-            if self.get(place, edit)?.is_some_and(is_meant) {
+        for place in self.first_pending(store)?..self.len {
+            let is_pending = |it: &Logged| it.state == State::Held && Some(it.due) > self.row.run;
+            if (self.get(place, store)?).is_some_and(|it| is_pending(&it) && is_meant(&it)) {
                 return Ok(true);
             }
         }

@@ -134,9 +134,11 @@ impl Keeper {
             .filter(|it| lost.is_some() || !it.is_listed() && matches!(change, Change::Add(1..)))
             .and_then(|_| self.lapse(None, false));
         let is_in_row = |run| log.is_within_watermark(since.not_before(Some(run)));
-        if log.may_have_forgotten(since, field, change) || lost.is_some_and(is_in_row) {
+        let is_forgotten = log.may_have_forgotten(since, field, change);
+        // Only once it has recovered can a client tell from the lapse whether its notes vouch for the key.
+        if is_forgotten && self.standing.term().is_some() || lost.is_some_and(is_in_row) {
             Err(Refusal::Undated)
-        } else if lapse.is_some_and(|it| it.until.covers(since)) {
+        } else if is_forgotten || lapse.is_some_and(|it| it.until.covers(since)) {
             Err(Refusal::AwaitsRow)
         } else {
             Ok(())

@@ -187,13 +187,24 @@ impl Log {
         Ok(last.filter(is_same).map(|it| it.due))
     }
 
+    /// Whether a correction of the tally with this name waits for a run.
+    pub(super) fn has_pending_correction(
+        &self,
+        field: &str,
+        store: &dyn Store,
+    ) -> Result<bool, StoreError> {
+        self.has_pending(store, |it| {
+            it.field == field && matches!(it.change, Change::Subtract(1..))
+        })
+    }
+
     /// How `field` stands against a `total` of `season` and `revision`, by the runs before `open_run`. If it is
-    /// the [last](Self::as_last_total), it is `due` in that run.
+    /// the [last](Self::as_last_total), it is `due` in that run. It may be `behind_correction`.
     pub(super) fn report_total(
         &self,
         field: usize,
         (season, total): (u32, u32),
-        (revision, due): (u32, Option<Run>),
+        (revision, due, behind_correction): (u32, Option<Run>, bool),
         open_run: Run,
     ) -> Result<TotalReport, Refusal> {
         let is_outdated = season == self.season && revision != self.revisions.0[field];
@@ -213,7 +224,7 @@ impl Log {
         // A correction that waits will take from what was counted, and this total may be what makes up for it.
         let is_counted = match is_outdated {
             true => due <= self.row.run.filter(|&it| it < open_run),
-            false => (total..=tally).contains(&counted),
+            false => total <= counted && !behind_correction,
         };
         let fate = match is_counted {
             true => TotalFate::Counted,
