@@ -272,8 +272,6 @@ class Station(Sender):
             if call.waited_from is not None:
                 resend["date"] = body["date"] = str(call.waited_from)
         is_sure = call.is_new or "set" in body
-        # This sending must not pass for the first, if the station may have lost that.
-        earlier = {} if is_sure else {"unanswered": 0, "epoch": 0}
         has_lost = status.get("forgot_keys") or status.get("lapse", {"after": 0})["after"] is None
         has_lost = has_lost or known == Knowledge.SENT_BY_ANOTHER
         if call.must_note and not is_sure and (has_lost or unsure) and "replaces" not in body:
@@ -281,12 +279,17 @@ class Station(Sender):
                 note(body["key"], "unsure/").append(resend, only_after=0)
                 call.must_note = False
         body.update(_of_a_station(self._note(status, resend, call)))
-        # An earlier station knows no such field.
-        if "date" in body and "down_from" in status:
+        if "date" in body:
             body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
         if call.is_new and status.get("lapse") and body.get("add", 0) > 0:
             sent.setdefault("date", resend["date"])
+        # This sending must not pass for the first, if the station may have lost that.
+        earlier: Json = {"unanswered": 0, "epoch": 0}
+        if is_sure or call.noted and not has_lost and not status.get("lapse"):
+            earlier = {}
+        elif call.noted and not has_lost:
+            earlier["unanswered"] = status["lapse"]["after"]
         # Unless this attempt gets an answer, the station may have taken it.
         body.update(resend | earlier | sent)
         try:

@@ -6,15 +6,16 @@
 import fcntl
 import json
 import os
-import sqlite3
 import time
 import zlib
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from enum import Enum, auto
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TextIO
+
+from .old_notes import read_database
 
 # What a sending knew, or None once the station has refused every earlier one.
 Line = dict[str, Any] | None
@@ -37,11 +38,26 @@ class Note:
         text = key.encode(errors="replace")
         self._path = self._folder / "keys" / f"{zlib.crc32(text) & 255:02x}"
         self._name = f"{fleet}/{station}/{kind}{text.hex()} "
-        self._row = None if kind else json.dumps([fleet, station, key])
 
     def read(self) -> list[Any]:
+        self._convert_database()
+        return self._lines()
+
+    def append(self, line: Line | int, only_after: int | None = None) -> list[Any]:
+        """Appends `line`, perhaps `only_after` so many others. Returns the earlier ones."""
+        self._convert_database()
+        with self._locked() as file:
+            earlier = self._lines()
+            if only_after in (None, len(earlier)):
+                _write(file, self._text(line))
+        return earlier
+
+    def check_writable(self) -> None:
+        self.append(None, only_after=-1)
+
+    def _lines(self) -> list[Any]:
         """A torn line is left out. It was never synced, so no sending followed it."""
-        lines = self._read_database()
+        lines = []
         with suppress(OSError):
             for line in self._path.read_text(errors="replace").splitlines():
                 if line.startswith(self._name):
@@ -49,38 +65,36 @@ class Note:
                         lines.append(json.loads(line.removeprefix(self._name)))
         return lines
 
-    def append(self, line: Line | int, only_after: int | None = None) -> list[Any]:
-        """Appends `line`, perhaps `only_after` so many others. Returns the earlier ones."""
+    def _text(self, line: Line | int) -> str:
+        return f"\n{self._name}{json.dumps(line)}"
+
+    @contextmanager
+    def _locked(self) -> Iterator[TextIO]:
         folders = [self._folder, self._path.parent]
         for folder in folders:
             folder.mkdir(0o700, parents=True, exist_ok=True)
         with open(self._path, "a", opener=partial(os.open, mode=0o600)) as file:
             fcntl.flock(file, fcntl.LOCK_EX)
-            earlier, is_new = self.read(), self._path.stat().st_size == 0
-            if only_after in (None, len(earlier)):
-                file.write(f"\n{self._name}{json.dumps(line)}")
-                file.flush()
-                os.fdatasync(file)
+            is_new = self._path.stat().st_size == 0
+            yield file
             if is_new:
                 for folder in folders:
                     _sync(folder)
-        return earlier
 
-    def check_writable(self) -> None:
-        self.append(None, only_after=-1)
-
-    def _read_database(self) -> list[Line]:
-        """The note of a client up to 0.10.0, which has only a run."""
-        path = self._folder / "keys.sqlite"
-        if not self._row or not path.exists():
-            return []
-        try:
-            with closing(sqlite3.connect(path, timeout=60)) as keys:
-                rows = keys.execute("SELECT run FROM sent WHERE key = ?", (self._row,)).fetchall()
-        except sqlite3.Error:
-            # A key that a damaged file still shows may have been sent at any time.
-            rows = [(0,)] if self._row.encode() in path.read_bytes() else []
-        return [{"unanswered": run, "epoch": 0, "date": str(run)} for (run,) in rows]
+    def _convert_database(self) -> None:
+        """Gives each key of an earlier release a line. If that is cut short, some only get two."""
+        if not (database := self._folder / "keys.sqlite").exists():
+            return
+        files: dict[Path, tuple[Note, list[str]]] = {}
+        with suppress(OSError):
+            for fleet, station, key, run in read_database(database):
+                note = Note(self._folder, fleet, station, key)
+                line = note._text({"unanswered": run, "epoch": 0, "date": str(run)})
+                files.setdefault(note._path, (note, []))[1].append(line)
+            for note, lines in files.values():
+                with note._locked() as file:
+                    _write(file, "".join(lines))
+            database.rename(self._folder / "keys.sqlite.converted")
 
 
 def first_sending(lines: list[Line]) -> dict[str, Any]:
@@ -182,6 +196,12 @@ def last_seen(folder: str | os.PathLike[str], line: int = 0) -> LastSeen | None:
         if zlib.crc32(f"{fleet} {station} {run}".encode()) == int(checksum, 16):
             return LastSeen(fleet, int(station), int(run))
     return None
+
+
+def _write(file: TextIO, text: str) -> None:
+    file.write(text)
+    file.flush()
+    os.fdatasync(file)
 
 
 def _sync(folder: Path) -> None:

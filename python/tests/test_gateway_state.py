@@ -114,12 +114,22 @@ def test_the_list_of_keys_tells_whether_a_queue_was_sent(
     assert queue_and_lose_log(camp, crew, sender, ("key-list", "log-trace")) == (fate, 5)
 
 
-@known_issue
-def test_known_issue_an_unsent_queue_counts_after_a_lost_log(camp: Camp, crew: Subscriber) -> None:
+def test_an_unsent_queue_counts_after_a_lost_disk_that_had_added_nothing(
+    camp: Camp, crew: Subscriber
+) -> None:
     assert queue_and_lose_log(camp, crew, None) == ("counted", 5)
 
 
-def test_a_queue_that_an_old_image_took_outlasts_a_restart(camp: Camp, crew: Subscriber) -> None:
+@known_issue
+def test_known_issue_an_unsent_queue_counts_after_a_lost_disk(camp: Camp, crew: Subscriber) -> None:
+    camp.run(f"submit {ROVER} --add 100")
+    assert queue_and_lose_log(camp, crew, None) == ("counted", 105)
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_queue_that_an_old_image_took_outlasts_a_restart(
+    camp: Camp, crew: Subscriber, is_bare: bool
+) -> None:
     camp.kill("gateway", "0")
     back_up(camp)
     camp.stations(0)
@@ -135,7 +145,7 @@ def test_a_queue_that_an_old_image_took_outlasts_a_restart(camp: Camp, crew: Sub
     send(crew, "r", "waiting", field="priority", set=9, **json.loads(resend.payload)["resend"])
     # A station that recovers takes no correction, which holds up the rest.
     send(crew, "fix", "queued", add=-1)
-    send(crew, "a", "queued", add=5, **json.loads(resend.payload)["resend"])
+    send(crew, "a", "queued", add=5, **{} if is_bare else json.loads(resend.payload)["resend"])
     camp.kill("gateway")
     camp.gateway()
     assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 5
@@ -167,6 +177,15 @@ def test_a_backup_does_not_count_what_a_later_state_had_refused(
         camp.kill("gateway")
     crew = camp.subscribe()
     camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
+    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
+
+
+@pytest.mark.parametrize("state", ["backup", "empty"])
+def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) -> None:
+    refuse_after_a_backup(camp, crew)
+    crew = camp.subscribe()
+    camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
+    crew.send("input", '{"add": -400, "key": "typo"}')
     assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
 
 
@@ -283,15 +302,16 @@ def test_a_key_of_submit_counts_once_if_it_comes_bare_after_a_lost_log(
 
 
 @pytest.mark.parametrize("body", [{"add": 5}, {"field": "priority", "set": 5}])
+@pytest.mark.parametrize("is_bare", [False, True])
 def test_a_lost_state_costs_no_input_that_came_after_the_log_s_gap(
-    camp: Camp, crew: Subscriber, body: dict[str, object]
+    camp: Camp, crew: Subscriber, body: dict[str, object], is_bare: bool
 ) -> None:
     camp.wipe_rover_0()
     camp.stations(0)
     camp.play(3)
     crew.wait("rows", run=4)
     camp.kill("0")
-    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+    resend = {} if is_bare else json.loads(crew.texts(DATE)[-1])["resend"]
     send(crew, "a", "queued", "input", **body)
     camp.kill("gateway")
     shutil.rmtree(ROVER / "gateway")
@@ -425,8 +445,11 @@ def test_what_is_lost_with_the_log_is_resent_in_its_order(camp: Camp, crew: Subs
     assert json.loads(camp.report(camp.last_run))["counted"] == {"tally": 64, "priority": 20}
 
 
-def test_a_repeated_key_keeps_its_place_after_a_lost_disk(camp: Camp, crew: Subscriber) -> None:
-    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_repeated_key_keeps_its_place_after_a_lost_disk(
+    camp: Camp, crew: Subscriber, is_bare: bool
+) -> None:
+    resend = {} if is_bare else json.loads(crew.texts(DATE)[-1])["resend"]
     send(crew, "older", "waiting", field="priority", set=10)
     send(crew, "north", "waiting", "order", text="Go north", to=2)
     given = crew.wait(FATE, key="north", fate="waiting")["given"]
@@ -437,7 +460,7 @@ def test_a_repeated_key_keeps_its_place_after_a_lost_disk(camp: Camp, crew: Subs
     camp.gateway()
     camp.play(2)
     crew.wait(f"{OWN}/runs/3")
-    now = json.loads(crew.texts(DATE)[-1])["resend"]
+    now = {} if is_bare else json.loads(crew.texts(DATE)[-1])["resend"]
     send(crew, "newer", "waiting", field="priority", set=20, **now)
     send(crew, "return", "waiting", "order", text="Return", to=2)
     assert last_word(camp, crew, "newer") == "counted"
@@ -573,12 +596,13 @@ def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
 
 
 @pytest.mark.parametrize("fate", ["queued", "refused"])
+@pytest.mark.parametrize("is_bare", [False, True])
 def test_an_old_season_s_correction_stays_so_after_a_lost_state(
-    camp: Camp, crew: Subscriber, fate: str
+    camp: Camp, crew: Subscriber, fate: str, is_bare: bool
 ) -> None:
     camp.new_season(4)
     camp.kill("gateway")
-    resend = json.loads(crew.texts(DATE)[-1])["resend"]
+    resend = {} if is_bare else json.loads(crew.texts(DATE)[-1])["resend"]
     crew.send("input", '{"add": -30, "key": "fix"}')
     camp.play(4)
     camp.run(f"submit {ROVER} --add 100")

@@ -10,7 +10,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
-from conftest import DATE, FATE, OWN, Camp, Subscriber, until
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
 from quiet_mesh import Json, Refused, Station, Unconfirmed
 from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway, _Call
 
@@ -137,6 +137,51 @@ def test_notes_vouch_for_a_key_that_first_comes_after_a_loss_and_a_restart(
     until(lambda: attempt(line, lambda it: it.add(5, key="new")) or line.texts(FATE))
     assert last_word(camp, lambda it: it.add(5, key="new")) == "counted"
     assert camp.play()["sum"] == 105
+
+
+def test_a_spare_that_waits_for_its_epoch_gives_no_date(camp: Camp, crew: Subscriber) -> None:
+    assert last_word(camp, lambda it: it.add(100, key="old")) == "counted"
+    stop_gateway(camp, crew)
+    camp.kill("0")
+    change = json.loads(camp.run("fleet replace fleet id:0 --via fleet/station-1 --json"))
+    spare = change["folders"][0]
+    camp.start("0", f"station {spare} --channel air")
+    until(lambda: '"silent":true' in camp.run(f"status {spare} --json", code=None))
+    camp.start("gateway", f"gateway {spare} --listen {HOST}:0 --mqtt {HOST}:{PORT}")
+    camp.logged("gateway", "drops no topic")
+    with pytest.raises(TimeoutError):
+        Gateway(camp.subscribe().client, station=0, timeout=3).add(7, key="new")
+    assert last_word(camp, lambda it: it.add(7, key="new")) == "counted"
+    assert camp.play()["sum"] == 107
+
+
+def send_to_an_image(camp: Camp, crew: Subscriber, call: Call) -> str:
+    """Makes the `call` before the first commit of a rover and a gateway that are put back."""
+    assert last_word(camp, lambda it: it.add(100, key="first")) == "counted"
+    stop_gateway(camp, crew)
+    camp.kill("0")
+    camp.run("-a fleet/station-0 image", "cp")
+    camp.stations(0)
+    connect(camp)
+    camp.catch_up(2)
+    assert last_word(camp, lambda it: it.add(100, key="second")) == "counted"
+    camp.kill("gateway", "0")
+    shutil.rmtree("fleet/station-0")
+    Path("image").rename("fleet/station-0")
+    camp.stations(0)
+    line = connect(camp)
+    until(lambda: attempt(line, call) or line.texts(FATE))
+    return last_word(camp, call)
+
+
+def test_a_new_correction_counts_at_an_image(camp: Camp, crew: Subscriber) -> None:
+    assert send_to_an_image(camp, crew, lambda it: it.add(-3, key="new")) == "counted"
+    assert camp.play()["sum"] == 197
+
+
+@known_issue
+def test_known_issue_a_new_reading_counts_at_an_image(camp: Camp, crew: Subscriber) -> None:
+    assert send_to_an_image(camp, crew, lambda it: it.set("priority", 3, key="new")) == "counted"
 
 
 def test_a_repeated_reading_goes_over_no_later_one(camp: Camp, crew: Subscriber) -> None:

@@ -1,6 +1,7 @@
 """What `submit`, `order` and the Python client know from their notes, once a rover has forgotten it."""
 
 import json
+import resource
 import shutil
 import signal
 import sqlite3
@@ -20,7 +21,10 @@ def notes(camp: Camp) -> Path:
     return folder
 
 
-def test_submit_heeds_the_database_of_an_earlier_python_client(camp: Camp, notes: Path) -> None:
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_submit_heeds_the_database_of_an_earlier_python_client_once_that_is_converted(
+    camp: Camp, notes: Path, is_damaged: bool
+) -> None:
     station, key = Station(ROVER), "pr\u00f8ve-\U0001faa8"
     with closing(sqlite3.connect(notes / "keys.sqlite")) as keys, keys:
         keys.execute("CREATE TABLE sent (key TEXT PRIMARY KEY, run INTEGER)")
@@ -30,9 +34,16 @@ def test_submit_heeds_the_database_of_an_earlier_python_client(camp: Camp, notes
     station.call("/v1/inputs", {"add": 5, "key": key})
     camp.play()
     camp.recover_from_a_lost_log()
+    if is_damaged:
+        (notes / "keys.sqlite").write_bytes(b"x" + (notes / "keys.sqlite").read_bytes())
+    # The station then takes keys with no date again.
+    camp.new_season(camp.last_run + 3)
+    camp.catch_up(4)
+    with pytest.raises(TimeoutError):
+        Station(ROVER, timeout=0).add(10, key="new")
+    assert not (notes / "keys.sqlite").exists()
     camp.run(f"submit {ROVER} --add 5 --key {key} --timeout 0", code=None)
-    camp.run(f"submit {ROVER} --add 10 --key new")
-    assert camp.play()["sum"] == 15
+    assert camp.play()["sum"] == 10
 
 
 @pytest.mark.filterwarnings("error")
@@ -329,3 +340,37 @@ def test_notes_vouch_for_a_key_that_first_comes_after_a_loss_and_a_restart(
             (Station(ROVER, timeout=0) if is_new_process else station).add(5, key="new")
         camp.catch_up(1)
     assert camp.play()["sum"] == 105
+
+
+@pytest.mark.parametrize("client", ["submit", "python"])
+def test_a_key_that_is_not_saved_after_a_restart_counts_though_an_old_log_was_lost(
+    camp: Camp, client: str
+) -> None:
+    camp.play()
+    camp.recover_from_a_lost_log()
+    camp.run(f"submit {ROVER} --add 10 --key first")
+    camp.catch_up(2)
+    camp.kill("0")
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    station, pid = Station(ROVER, timeout=0), camp.processes["0"].pid
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (1, -1))
+    if client == "submit":
+        camp.start("submit", f"submit {ROVER} --add 5 --key new --wait")
+        camp.logged("submit", "could not save")
+    else:
+        with pytest.raises(TimeoutError):
+            station.add(5, key="new")
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (-1, -1))
+
+    def is_counted() -> bool:
+        camp.play()
+        if client == "submit":
+            assert camp.processes["submit"].poll() in (None, 0)
+            return camp.processes["submit"].poll() == 0
+        with suppress(TimeoutError):
+            return bool(station.add(5, key="new"))
+        return False
+
+    until(is_counted)
+    assert camp.play()["sum"] == 15

@@ -115,7 +115,9 @@ impl Client {
                 if error.may_have_acted() {
                     // This sending's date must not pass for that of the first.
                     if delivery.is_unsure() {
-                        delivery.may_have_been_sent(&notes::at_any_time());
+                        let is_noted = delivery.noting.lines > 0;
+                        notes::earliest_unnoted(&status, is_noted)
+                            .inspect(|it| delivery.may_have_been_sent(it));
                     }
                     delivery.unanswered(now.run);
                 } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
@@ -237,11 +239,6 @@ impl Client {
             return;
         };
         let note = Note::of(folder, status, delivery.key());
-        let earlier = (delivery.needs_notes())
-            .then(|| notes::first_sending_in_database(folder, status, delivery.key()));
-        earlier
-            .flatten()
-            .inspect(|it| delivery.may_have_been_sent(it));
         // An old disk would date this sending before the first, which only a wrong clock can have put too late.
         let (lines, now) = (note.read(), status.next_run.as_ref().map(|it| it.run));
         let first = first_sending(&lines).map(|it| it.0);

@@ -121,23 +121,17 @@ pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<(&Resend, bool)>
     earliest.map(|(at, it)| (it, at == 0))
 }
 
-/// The first sending of `key`, if the Python client up to 0.10.0 has noted it. That kept each key in SQLite as
-/// JSON in ASCII, which is too short to be split between pages. Its run is not read, so it could be any.
-pub(crate) fn first_sending_in_database(
-    folder: &Path,
-    status: &Status,
-    key: &str,
-) -> Option<Resend> {
-    let database = fs::read(folder.join("keys.sqlite")).ok()?;
-    let [fleet, key] = [&status.fleet, key].map(serde_json::Value::from);
-    let row = format!("[{fleet}, {}, {key}]", status.station);
-    let row = String::from_iter(row.encode_utf16().map(|unit| match unit {
-        ..0x7f => char::from(unit as u8).to_string(),
-        _ => format!("\\u{unit:04x}"),
-    }));
-    String::from_utf8_lossy(&database)
-        .contains(&row)
-        .then(at_any_time)
+/// The earliest sending that the notes may lack, of a key that they could not vouch for. If it `is_noted` even so,
+/// the only doubt was that the station had yet to recover.
+pub(crate) fn earliest_unnoted(status: &Status, is_noted: bool) -> Option<Resend> {
+    if !is_noted || status.forgot_keys {
+        return Some(at_any_time());
+    }
+    Some(Resend {
+        unanswered: status.lapse?.after.unwrap_or(0),
+        epoch: 0,
+        date: None,
+    })
 }
 
 /// Stands for a first sending of which nothing is known.

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A station's state. It names no neighbour and holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// The version of its program. It is empty before 0.2.0.
-    #[serde(default)]
+    /// The version of its program.
     pub version: String,
     /// The clock of its computer.
     pub time: Option<Timestamp>,
@@ -18,7 +17,6 @@ pub struct Status {
     /// The next run to start, if it has a time lock.
     pub next_run: Option<NextRun>,
     /// Names its fleet through all epochs.
-    #[serde(default)]
     pub fleet: String,
     /// Its place on the roster.
     pub station: StationId,
@@ -37,7 +35,6 @@ pub struct Status {
     #[serde(default)]
     pub last_commit: Option<quiet_mesh_core::chain::Header>,
     /// The season, from 0.
-    #[serde(default)]
     pub season: u32,
     /// What the fleet computes.
     pub algorithm: String,
@@ -66,9 +63,6 @@ pub struct Status {
     /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
     #[serde(default)]
     pub resend: Option<Resend>,
-    /// No earlier run was the next while the station was last down. Earlier clients date a wait by it.
-    #[serde(default)]
-    pub down_from: Option<Run>,
     /// Whether the log has lost keys within the last day, so that an input with no date may be refused as `undated`.
     #[serde(default)]
     pub forgot_keys: bool,
@@ -227,7 +221,6 @@ pub struct NextEpoch {
     /// Its first run.
     pub first_run: Run,
     /// If it was announced, the stations that stay and are not known to have it yet.
-    #[serde(default)]
     pub lacking: Option<Vec<StationId>>,
 }
 

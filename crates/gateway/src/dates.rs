@@ -53,7 +53,9 @@ impl Dates {
     }
 
     pub fn note(&mut self, status: &Status, store: &Store) -> Result<()> {
-        (self.is_current, self.lapse) = (status.resend.is_some() || status.silent, status.lapse);
+        // A spare that waits for its epoch is silent too, and has had no date to give.
+        let is_shut_out = status.silent && self.latest.is_some();
+        (self.is_current, self.lapse) = (status.resend.is_some() || is_shut_out, status.lapse);
         let Some(mut date) = status.resend.as_ref().and_then(|it| it.date.clone()) else {
             return Ok(());
         };

@@ -120,7 +120,7 @@ fn warn_of_version(status: Status) -> Status {
     if status.version != VERSION {
         eprintln!(
             "warning: the station is of {}, and this program of {VERSION}",
-            status::version(&status)
+            status.version
         );
     }
     status

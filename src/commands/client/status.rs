@@ -93,7 +93,7 @@ fn lines(
             format!("{algorithm} on {rovers} rovers, with a quorum of {quorum}{of_fence}"),
         ),
         ("epoch", format!("{epoch}{}", next.unwrap_or_default())),
-        ("version", version(status).to_owned()),
+        ("version", status.version.clone()),
         ("radio", radio.to_owned()),
         ("clock", clock(status)),
     ];
@@ -153,13 +153,6 @@ fn lines(
     lines.extend(fence.iter().flat_map(|it| fence::lines(it, batteries)));
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
     lines
-}
-
-pub(super) fn version(status: &Status) -> &str {
-    match &*status.version {
-        "" => "0.1.3 or earlier",
-        version => version,
-    }
 }
 
 fn next_epoch(next: &NextEpoch) -> String {

@@ -119,15 +119,6 @@ impl Node {
         (saver.keeper).lapse(self.now.and_then(Time::run), saver.is_stale())
     }
 
-    /// No earlier run was the next since the station lost its clock, if it has, or else while it was down
-    /// before this start.
-    pub fn down_from(&self) -> Run {
-        match self.now.is_some() && !self.in_step {
-            true => self.account.saver.lineage.proven_next_run(),
-            false => self.account.saver.down_from,
-        }
-    }
-
     /// Takes [dropped](crate::Dropped) inputs off their list, by their places. An [`Event::DroppedSettled`] with the same
     /// `ticket` follows once the station has a clock, and the disk has that.
     pub fn settle_dropped(&mut self, ticket: u64, places: Vec<u64>) {

@@ -177,7 +177,7 @@ impl Node {
         };
         let (run, epoch) = (node.keys.run(), node.fleet.epoch());
         let may_be_new = run == 0 || !has_run || epoch > 0 && node.fleet.joined(id) == epoch;
-        node.account.saver.note_keys(run, may_be_new);
+        node.account.saver.lineage.note_keys(run, may_be_new);
         let is_kept = |&run: &Run| node.taken_back_from().is_none_or(|first| run < first);
         if let Some(run) = node.saved_at().and_then(Time::run).filter(is_kept) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);

@@ -42,8 +42,6 @@ pub(crate) struct Saver {
     pub lineage: Lineage,
     /// The driver has proven that the clock has reached this run.
     pub sure_run: Option<Run>,
-    /// What was proven to be the next run as the station started.
-    pub down_from: Run,
     waiting: Cargo,
     in_flight: Option<Cargo>,
     retry: bool,
@@ -203,7 +201,6 @@ impl Saver {
             head,
             lineage,
             sure_run: None,
-            down_from: 0,
             waiting: Cargo::default(),
             in_flight: None,
             retry: false,
@@ -224,15 +221,6 @@ impl Saver {
         self.take_back_from(Some(first));
         self.step(Step::GoBack(time, earliest));
         earliest
-    }
-
-    /// Takes the run of the keys at a start. New keys may be those of a run that has yet to start.
-    pub fn note_keys(&mut self, run: Run, may_be_new: bool) {
-        self.lineage.note_keys(run, may_be_new);
-        // New hardware does not know when the earlier stopped.
-        if !self.keeper.is_newcomer() {
-            self.down_from = self.lineage.proven_next_run();
-        }
     }
 
     /// Has the next write erase the store's aborts from this run on.

@@ -50,6 +50,9 @@ impl Request {
         let needs_no_date = self.amount() > 0 || self.reading().is_some() && is_latest;
         if needs_no_date && self.first.since == Some(now) {
             self.first = First::default();
+        } else if self.is_correction() {
+            // It keeps the date of its season.
+            self.first.since.take_if(|&mut it| it == now);
         }
     }
 

@@ -53,7 +53,6 @@ pub(super) fn of(folder: &Folder, state: &State) -> Status {
         },
         clock: node.time.map(Into::into),
         resend: state.node.resend(),
-        down_from: Some(state.node.down_from()),
         forgot_keys: state.node.has_forgotten_keys(),
         lapse: state.node.lapse(),
         virtual_clock: state.clock_waits,

@@ -586,6 +586,22 @@ fn a_list_that_has_outlived_the_log_tells_each_new_key_from_a_repeat() {
     }
 }
 
+#[test]
+fn a_listed_reading_that_is_repeated_with_no_date_goes_over_no_later_one() {
+    let mut site = Site::start(&rovers(4));
+    let set = |site: &Site, value, key| {
+        (site.client(0)).submit(&Submission::set("priority", value).key(key))
+    };
+    set(&site, 80, "first").unwrap();
+    set(&site, 20, "second").unwrap();
+    site.play_through(1);
+    restart_with_no_log(&mut site, |_| {});
+    assert_eq!(problem(set(&site, 80, "first")), "busy");
+    site.play_through(3);
+    assert_eq!(problem(set(&site, 80, "first")), "undated");
+    set(&site, 30, "new").unwrap();
+}
+
 /// The client's notes have a sending from the lost stretch, and none since the key came from another.
 #[test]
 fn no_client_s_word_makes_a_listed_key_new() {

@@ -75,3 +75,36 @@ fn forgotten(log: &Log, known: [u32; MAX_FIELDS]) -> Option<Forgotten> {
         is_listed: false,
     })
 }
+
+#[test]
+fn a_tally_that_goes_on_from_a_lost_log_does_not_pass_for_one_of_totals() {
+    use quiet_mesh_core::layout::{Gap, Makeup, Name};
+    use quiet_mesh_core::{Census, Class, Role};
+
+    let (class, roles) = (Class::new(3, 1, 2, 2), vec![Role::Rover; 3]);
+    let fleet = Fleet::new(class, 0, roles, std::sync::Arc::new(Census)).unwrap();
+    let converted = [Some(2), Some(6)].map(|season_from| {
+        let row = Name {
+            run: Some(5),
+            ..Name::default()
+        };
+        let gap = Gap {
+            row,
+            after: None,
+            named_from: 0,
+            is_handover: false,
+        };
+        let log = Log {
+            fields: fleet.fields().to_vec(),
+            gaps: vec![gap],
+            season_from,
+            ..Log::default()
+        };
+        let mut records = Records::default();
+        records.put(12, Record::Log.key(), &(Lineage::default(), log));
+        convert(&mut records, &fleet, 0).unwrap();
+        let (_, log): (Lineage, Log) = Record::Log.decode(&records.0[&Record::Log.key()]).unwrap();
+        (log.makeups[0], log.revisions.0[0] != 0)
+    });
+    assert_eq!(converted, [(Makeup::Mixed, true), (Makeup::Totals, false)]);
+}

@@ -207,6 +207,10 @@ impl Keeper {
         let now = Stamp { epoch, run };
         // Its client may know nothing of that sending, whatever date it gives, unless it has asked for its fate.
         let lost = lost.filter(|_| input.replaces.is_none() && input.given().is_none());
+        // A reading that is dated as early is held against the later ones.
+        let own_run = input.since(now).map(|it| it.run).or(input.dated(run));
+        let lost =
+            lost.filter(|&it| change.amount().is_some() || own_run.is_none_or(|own| own > it));
         let key_since = match lost.is_some() && input.since(now).is_none() {
             true => Some(Stamp::default()),
             false => input.key_since(now),

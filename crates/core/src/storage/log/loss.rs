@@ -37,7 +37,7 @@ struct Makeups {
     of_fields: Vec<(String, Makeup)>,
 }
 
-/// The key of an addition or a correction.
+/// The key of an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ListedKey {
     /// Its hash.
@@ -112,7 +112,7 @@ impl ListedKey {
 impl Logged {
     fn listed_key(&self) -> Option<ListedKey> {
         let (hash, run) = (self.key.hash()?, self.first_sent().run);
-        self.change.amount().map(|_| ListedKey { hash, run })
+        Some(ListedKey { hash, run })
     }
 }
 
