@@ -24,7 +24,16 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import Knowledge, Line, Note, first_sending, last_seen, note_sending, was_first
+from .notes import (
+    Knowledge,
+    Line,
+    Note,
+    first_sending,
+    from_before_the_lapse,
+    last_seen,
+    note_sending,
+    was_first,
+)
 
 Json = dict[str, Any]
 _VERDICTS = ("superseded", "underflow", "overflow")
@@ -278,18 +287,15 @@ class Station(Sender):
             with suppress(*_NOTE_ERRORS):
                 note(body["key"], "unsure/").append(resend, only_after=0)
                 call.must_note = False
-        body.update(_of_a_station(self._note(status, resend, call)))
+        line = resend if is_sure else from_before_the_lapse(resend, status.get("lapse"))
+        body.update(_of_a_station(self._note(status, line, call)))
         if "date" in body:
             body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
         if call.is_new and status.get("lapse") and body.get("add", 0) > 0:
             sent.setdefault("date", resend["date"])
         # This sending must not pass for the first, if the station may have lost that.
-        earlier: Json = {"unanswered": 0, "epoch": 0}
-        if is_sure or call.noted and not has_lost and not status.get("lapse"):
-            earlier = {}
-        elif call.noted and not has_lost:
-            earlier["unanswered"] = status["lapse"]["after"]
+        earlier = line if is_sure or call.noted and not has_lost else {"unanswered": 0, "epoch": 0}
         # Unless this attempt gets an answer, the station may have taken it.
         body.update(resend | earlier | sent)
         try:

@@ -6,6 +6,7 @@
 import fcntl
 import json
 import os
+import re
 import time
 import zlib
 from collections.abc import Callable, Iterator
@@ -20,6 +21,8 @@ from .old_notes import read_database
 # What a sending knew, or None once the station has refused every earlier one.
 Line = dict[str, Any] | None
 _DAY_S = 86_400
+# The part of a date by which a clock that is not proven says that it is later.
+_LEAP = re.compile(r"\.4[5-9]\d{8}y")
 
 
 class Note:
@@ -168,6 +171,14 @@ def was_first(unsure: dict[str, Any], lapse: dict[str, Any] | None) -> bool:
     """
     date = {"epoch": unsure["epoch"], "run": unsure["unanswered"]}
     return lapse is not None and not _is_within(date, lapse | {"after": None})
+
+
+def from_before_the_lapse(resend: dict[str, Any], lapse: dict[str, Any] | None) -> dict[str, Any]:
+    """The `resend` of now, for a key that may have been sent within the station's lapse."""
+    if not lapse:
+        return resend
+    run, date = min(resend["unanswered"], lapse["after"] or 0), _LEAP.sub("", resend["date"])
+    return {"unanswered": run, "epoch": 0, "date": date}
 
 
 def _is_within(date: dict[str, int], lapse: dict[str, Any]) -> bool:

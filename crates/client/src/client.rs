@@ -115,9 +115,11 @@ impl Client {
                 if error.may_have_acted() {
                     // This sending's date must not pass for that of the first.
                     if delivery.is_unsure() {
-                        let is_noted = delivery.noting.lines > 0;
-                        notes::earliest_unnoted(&status, is_noted)
-                            .inspect(|it| delivery.may_have_been_sent(it));
+                        // It has a line only if nothing but the lapse of a restart has put it in doubt.
+                        let is_noted = delivery.noting.lines > 0 && !status.forgot_keys;
+                        let first = (status.resend.clone()).filter(|_| is_noted);
+                        let first = first.map(|it| notes::from_before_the_lapse(it, &status));
+                        delivery.may_have_been_sent(&first.unwrap_or_else(notes::at_any_time));
                     }
                     delivery.unanswered(now.run);
                 } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
@@ -210,7 +212,11 @@ impl Client {
                 delivery.noting.is_due = false;
             }
         }
-        self.note(delivery, status, resend.as_ref());
+        let line = (resend.clone()).map(|it| match delivery.is_unsure() {
+            true => notes::from_before_the_lapse(it, status),
+            false => it,
+        });
+        self.note(delivery, status, line.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes())
             && let Err(refusal) = check_knows_every_key(delivery.submission(), status, why)
         {

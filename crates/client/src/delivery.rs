@@ -211,6 +211,11 @@ impl Delivery {
         let mut told = [&self.receipt, &self.earlier, &self.lost]
             .into_iter()
             .flatten();
+        // Resuming from a date would vouch for its key.
+        let is_doubted = !self.noting.is_sure && self.submission.add.is_some();
+        if is_doubted && self.earlier.is_none() && told.clone().all(|it| it.number.is_none()) {
+            return None;
+        }
         // A wait dates the season, but is no sending.
         if let Some(run) = self.wait().filter(|_| told.all(|it| it.number.is_none()))
             && let Some(Resend {
@@ -302,7 +307,8 @@ impl Delivery {
         let earlier = std::mem::replace(&mut self.resend, resend).and_then(|it| it.date);
         match (&submission.date, submission.has_place()) {
             (None, true) => submission.take_date(earlier.as_ref(), submission.receipt.is_none()),
-            (None, false) if submission.unanswered.is_none() => {
+            // An addition's date vouches for its key.
+            (None, false) if submission.unanswered.is_none() && self.noting.is_sure => {
                 submission.take_date(date.as_ref(), true)
             }
             // An old disk is sure only of an old run. Only a clock that has gone back puts the first date in doubt.
@@ -407,6 +413,28 @@ mod tests {
         let sent = delivery.submission();
         let first_run = sent.receipt.as_ref().map(|it| it.first_run);
         assert_eq!((sent.replaces, first_run), (Some(14), Some(7)));
+    }
+
+    #[test]
+    fn a_key_that_is_in_doubt_gets_no_date_that_would_vouch_for_it() {
+        let since = Stamp { epoch: 0, run: 3 };
+        let mut date = Receipt::sent(since);
+        date.set_since(since, Some(9));
+        let resend = Resend {
+            unanswered: 3,
+            epoch: 0,
+            date: Some(date),
+        };
+        for is_sure in [false, true] {
+            let mut both =
+                [Submission::add(5), Submission::subtract(5)].map(|it| Delivery::new(it.key("k")));
+            for delivery in &mut both {
+                delivery.noting.is_sure = is_sure;
+                delivery.date(Some(resend.clone()));
+                assert_eq!(delivery.resume_with().is_some(), is_sure);
+            }
+            assert_eq!(both[0].to_send(true).date.is_some(), is_sure);
+        }
     }
 
     #[test]

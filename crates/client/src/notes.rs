@@ -121,17 +121,13 @@ pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<(&Resend, bool)>
     earliest.map(|(at, it)| (it, at == 0))
 }
 
-/// The earliest sending that the notes may lack, of a key that they could not vouch for. If it `is_noted` even so,
-/// the only doubt was that the station had yet to recover.
-pub(crate) fn earliest_unnoted(status: &Status, is_noted: bool) -> Option<Resend> {
-    if !is_noted || status.forgot_keys {
-        return Some(at_any_time());
+/// The `resend` of now, for a key that may have been sent within the station's lapse. No clock may date that later.
+pub(crate) fn from_before_the_lapse(mut resend: Resend, status: &Status) -> Resend {
+    if let Some(lapse) = status.lapse {
+        (resend.unanswered, resend.epoch) = (resend.unanswered.min(lapse.after.unwrap_or(0)), 0);
+        resend.date.iter_mut().for_each(Receipt::forget_leap);
     }
-    Some(Resend {
-        unanswered: status.lapse?.after.unwrap_or(0),
-        epoch: 0,
-        date: None,
-    })
+    resend
 }
 
 /// Stands for a first sending of which nothing is known.

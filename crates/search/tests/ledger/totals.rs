@@ -322,11 +322,26 @@ fn so_does_one_that_the_tally_had_reached_before_that_correction() {
         let mut fleet = Fleet::with_a_total();
         fleet.add(-50);
         fleet.add(added);
-        let total = total_of(0, count, fleet.refuse_total(0, count).1);
+        let total = total_of(0, count, fleet.0[X].node.revisions()[0]);
         assert_eq!(fleet.offer_total(&total).unwrap().fate, TotalFate::Waiting);
         fleet.play(1);
         assert_eq!(fleet.offer_total(&total).unwrap().fate, TotalFate::Counted);
     }
+}
+
+#[test]
+fn a_total_behind_a_void_correction_is_listed_though_its_season_has_counted_more() {
+    let mut fleet = Fleet::with_a_total();
+    fleet.cut_off(true);
+    fleet.add(-50);
+    let total = total_of(0, 80, fleet.0[X].node.revisions()[0]);
+    fleet.offer_total(&total).unwrap();
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    fleet.play(3);
+    assert_eq!(fleet.dropped(), [Change::Subtract(50), total.change]);
+    assert!(fleet.report(&total).is_err());
 }
 
 /// The writer's old messages come again at any time. No run may count more than it has sent in that

@@ -843,6 +843,43 @@ fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
     assert_eq!(site.client(0).dropped().unwrap(), []);
 }
 
+/// An image of a whole disk has the notes too, and its folder is the same one.
+#[test]
+fn a_key_that_is_repeated_at_an_image_before_and_after_its_first_commit_counts_once() {
+    for (submission, sum) in [(Submission::add(30), 130), (Submission::subtract(30), 70)] {
+        let mut site = Site::start(&rovers(4));
+        let send = |site: &Site| {
+            let mut delivery = Delivery::new(submission.clone().key("k"));
+            _ = site.client(0).advance(&mut delivery, Duration::ZERO);
+        };
+        site.add(0, 100, "samples");
+        site.play_through(1);
+        site.stop(0);
+        let files = [
+            "state/store.redb",
+            "identity/own-entry",
+            "identity/key-list",
+            "identity/log-trace",
+        ];
+        let image = files.map(|it| fs::read(site.file(0, it)).unwrap());
+        site.start_stations([0]);
+        site.play_through(3);
+        site.report(0, 3);
+        send(&site);
+        site.play_through(6);
+        site.stop(0);
+        (files.iter().zip(image))
+            .for_each(|(it, bytes)| fs::write(site.file(0, it), bytes).unwrap());
+        fs::remove_dir_all(site.path("notes")).unwrap();
+        site.start_stations([0]);
+        for run in [9, 11] {
+            send(&site);
+            site.play_through(run);
+            assert_eq!(site.census(0, run), (4, sum));
+        }
+    }
+}
+
 fn log_of(site: &Site) -> PathBuf {
     site.file(0, "identity/own-entry")
 }

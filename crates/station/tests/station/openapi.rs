@@ -103,6 +103,7 @@ fn every_kind_of_answer_fits_the_description() {
     );
 
     site.stop(1);
+    site.add(2, 5, "k");
     site.play_through(0);
     site.start_stations([1]);
     site.restart_wiped(2);

@@ -448,7 +448,7 @@ impl Log {
         // The makeups then begin afresh with the base, and each input that is kept adds to them.
         let has_new_base = gap.is_some() || closed.is_some();
         let (mut totals_to_drop, mut lacks_total) = (Vec::new(), [false; MAX_FIELDS]);
-        let mut lacks_old_total = [false; MAX_FIELDS];
+        let (mut lacks_old_total, mut corrections) = ([false; MAX_FIELDS], [0; MAX_FIELDS]);
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
         // A correction may bring a total back within its field, so only those that entries will have must fit.
         let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
@@ -504,7 +504,7 @@ impl Log {
                     lacks_total[field] |= season == self.season && i64::from(total) > totals[field];
                     lacks_old_total[field] |= season < self.season;
                 }
-                totals_to_drop.push((place, input));
+                totals_to_drop.push((place, input, field.map_or(0, |it| corrections[it])));
                 continue;
             }
             if let (Verdict::Kept, Some(field)) = (&verdict, field) {
@@ -554,6 +554,9 @@ impl Log {
                 followed.dropped += 1;
                 followed.void += u64::from(is_void);
                 dropped.push(place);
+                if let (Change::Subtract(_), Some(field)) = (input.change, field) {
+                    corrections[field] += 1;
+                }
                 if is_void {
                     widen(&mut self.void_runs, input.due);
                 }

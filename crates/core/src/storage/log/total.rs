@@ -215,7 +215,10 @@ impl Log {
             }
             Ordering::Equal => (self.totals[field], (self.row.run, self.base[field])),
             Ordering::Less => match self.closed_tally(season, field) {
-                Some((run, counted)) if counted >= total => (counted, (run, counted)),
+                // A lower one may have allowed for a correction that is void.
+                Some((run, counted)) if counted == total || counted > total && revision == 0 => {
+                    (counted, (run, counted))
+                }
                 _ => return Err(self.refuse_total(season, field)),
             },
         };
@@ -238,11 +241,12 @@ impl Log {
         })
     }
 
-    /// Drops the `totals`, each at its place, that the commit of `run` keeps the log from entering.
-    /// Returns how many it lists: the greatest of each tally, unless its season has counted that much.
+    /// Drops the `totals` that the commit of `run` keeps the log from entering. Each comes with its place, and with
+    /// how many corrections were dropped ahead of it. Returns how many it lists: the greatest of each tally since
+    /// the last of those, unless there was none and its season has counted that much.
     pub(super) fn drop_totals(
         &mut self,
-        mut totals: Vec<(u64, Logged)>,
+        mut totals: Vec<(u64, Logged, u32)>,
         run: Run,
         edit: &mut Edit,
     ) -> u64 {
@@ -250,15 +254,18 @@ impl Log {
             (Some(field), Change::Total { season, total }) => Some((field, season, total)),
             _ => None,
         };
-        totals.sort_by_key(|(_, it)| core::cmp::Reverse(parts(it)));
+        totals.sort_by_key(|(_, it, corrections)| {
+            let rank = |(field, season, total)| (field, season, *corrections, total);
+            core::cmp::Reverse(parts(it).map(rank))
+        });
         let (mut listed, mut previous) = (Vec::new(), None);
-        for (place, mut input) in totals {
+        for (place, mut input, corrections) in totals {
             let (mut is_void, mut is_settled) = (false, true);
             if let Some((field, season, total)) = parts(&input) {
                 let closed = self.closed_tally(season, field).map(|(_, tally)| tally);
                 let counted = closed.or((season == self.season).then_some(self.base[field]));
                 let is_greatest = previous.replace((field, season)) != Some((field, season));
-                is_settled = !is_greatest || counted.unwrap_or(0) >= total;
+                is_settled = !is_greatest || corrections == 0 && counted.unwrap_or(0) >= total;
                 is_void = !is_settled && closed.is_some();
             }
             input.state = State::Dropped {
