@@ -25,6 +25,16 @@ The first and the fifth row ask one question: did the lost log take this key? [A
 | Taken by an image whose runs are ahead, or on a wrong clock that had passed its proof | The same. An image takes the list back with it, and the second has a receipt, which the list is not held against |
 | Asked after by its run alone | The same |
 
+## With the row's makeup
+
+The second design was built after all, in its narrowest form. A row that has had no addition beyond the log's own adds no unknown key, so it counts as listed. That took one function, and the model of mixed inputs passes with it. A queued or unanswered addition now counts after a lost disk, if the rover had added nothing since its backup or in this first season. With any other addition in the row it stays `unknown`, and that is the expected failure now.
+
+| Input | What a further attempt came to |
+|---|---|
+| Taken by an image whose runs are ahead | The failed attempt dated it to when the image went back, which is too late: another log may have called it `lost` in between. A safe date is that run less the runs since it was taken. Across two calendars that is one run too early, which is just the run of the gap. Worked out, not built |
+| The same | A copy now knows that it is one, and could refuse every input until its first commit. That stops a moved rover that is out of reach, to spare an input that is listed under an alarm. It refuses only keys with no date |
+| Asked after by its run alone | Outside checks of three earlier releases ask that way, and get true answers. It stays |
+
 ## Old leads
 
 | Lead | Now |
@@ -36,5 +46,8 @@ The first and the fifth row ask one question: did the lost log take this key? [A
 | The MQTT client with no notes has every new input end `unknown` at a spare | It now sends additions bare, and the gateway's doubt ends |
 | Additions to one tally cover a correction of another, at the gateway | Read: it now goes by the field |
 | A new season's mark outlives a wrong clock | Read: that field is gone |
+| A correction that carries its sender's date is never a late one | Real at an image, and [mended](bugs/three-inputs-by-mqtt-came-to-nothing.md) for a date of the running gateway |
+| A correction that waits where there is no `api.date` gets no note | Real, and a known issue. A note that names no fleet would have every later repeat of that key refused |
+| A Rust client with no notes does not date a correction's wait | Read: with no home it refuses any correction after the first season |
 
 The other leads were not played.

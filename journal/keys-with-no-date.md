@@ -52,7 +52,7 @@ The list is no third copy of the log. It has 16 bytes a key and is never synced,
 
 We first held only keys with no date against the list. An independent test then had a client vouch for a key that another had sent after its last visit, and it counted twice. The list now dates any sending that has no receipt of its own. The same test found two more faults. One checksum covered the whole list, so a power cut discarded it, and the log went on trusting the next, which lacked an earlier log's keys. Each key now has its own, and the log notes how long a list it relies on. And a correction that the list showed to be unsent got a later date, and so took from a later season. Only additions get one now.
 
-A second test found four more. A trace named no rover, so a spare trusted another's, and a lost correction that came again with no date passed for one of today. The trace now names its fleet and id, and the list dates the correction. Two are [known issues](../known-issues/README.md): a list that the log completes lacks its refusals, and a tally from a row of 0.15.0 is written on as one of totals alone.
+A second test found four more. A trace named no rover, so a spare trusted another's, and a lost correction that came again with no date passed for one of today. The trace now names its fleet and id, and the list dates the correction. The other two were mended later: [a list that the log completed lacked its refusals](bugs/the-list-of-keys-lacked-refusals-and-readings.md), and [a tally from a row of 0.15.0 passed for one of totals](bugs/an-unknown-makeup-passed-for-totals.md).
 
 A client's notes now also copy the checksums of the station's keys, once in each run in which they are used. So notes that were begun again, or put back, know which keys they lack. A sender by MQTT cannot list keys. Its notes vouch for nothing for a day, if they began after the gateway's first request.
 
@@ -61,7 +61,17 @@ A client's notes now also copy the checksums of the station's keys, once in each
 - One write with no sync for each save of a rover, and a second if the save has a key.
 - One request to the station for each run in which a client sends a key, and 9 bytes of notes for each key of the station's.
 - From the loss of a whole disk to the next commit, a key with no date is `busy`. For a day after, it needs a date.
-- Readings are not guarded at the station, since none can count twice. A bare repeat of an old one sets the field back, as one with no key does.
+- Only the list guards readings. After the loss of a whole disk, a bare repeat of an old one sets the field back, as one with no key does.
+
+## A third look at the whole disk
+
+| Option | Verdict |
+|---|---|
+| Refuse undated keys for the rest of the season, or through the next | It shuts a bare sender out for months. An outside case also sends a new key 13 runs and one season after a replacement, and rightly wants it counted |
+| **A key that was refused as `undated` stays so until it has a date** | Chosen. The likeliest repeat is from a program that tries until it is taken, and that counted twice as the day ended. It costs a record for each such key |
+| **A folder that is a copy knows that a later log may be gone** | Chosen. The station already noticed a copy, for its orders. So a folder that is put back from `cp` or `tar` now says `busy`, where it acknowledged and dropped. Files that are overwritten in place, and images of blocks, still look sound |
+| Notes record their file's inode, and so show that no restore has touched them | Not built. It helps only a client that has sent nothing since the backup, and an image of blocks keeps inodes |
+| Each entry carries the digests of its new keys | Not built. It ends all three rows below, but a byte of every row [costs about 25 ms of air](a-row-with-a-wider-salt-and-a-check.md#the-cost), entries have one length, and relays would keep a season's keys of 800 rovers |
 
 ## What stays
 
@@ -70,8 +80,8 @@ Each of these is the pair of histories above, so each needs the keys to leave th
 | After | What happens | The other choice |
 |---|---|---|
 | The loss of a whole disk, or a spare with none of the old one's files | A sender with no notes from before must vouch for each new key, for a day | A repeat counts twice |
-| The same, a day or a season later | A repeat with no date counts twice | No such sender is ever served again |
-| An image of a whole disk | A key with no date from before the next commit is dropped, listed and `unknown` | Every restart refuses such keys |
+| The same, a day or a season later | A repeat with no date counts twice, unless it was refused in that time | No such sender is ever served again |
+| An image of a disk's blocks | A key with no date from before the next commit is dropped, listed and `unknown` | Every restart refuses such keys |
 
 ## Tests
 

@@ -49,3 +49,5 @@ None of these has a case. Each needs playing before it is believed.
 |---|---|---|
 | Relays that are moved, or bound again, wait for every rover | They give `bind` no answer, and [trusting that undid a run](a-voter-s-mark.md) | The same cases with `--moved`, which pass |
 | A resent correction eats a counted total | Its total names no revision, and is refused | [A test of the same loss](bugs/a-resent-correction-took-from-a-later-total.md) |
+| `dropped` dismisses an input by its key alone | The spare refuses a key with no date | `a_spare_s_input_with_the_same_key_and_another_amount_…`, which dates it |
+| A retained input counts in the next fleet, also when a bridge brings it again | One with no `fleet` is refused the first time too | `test_a_retained_input_does_not_count_in_the_next_fleet` and `test_a_bridge_does_not_repeat_an_earlier_fleet_s_input` |

@@ -60,7 +60,7 @@ An independent test of the first version found four more.
 - A program that mixes totals with additions or corrections must send `revision`. One that sends only one kind needs no change.
 - Two bits for each tally in each entry and row, which is one byte in a sealed row of the census.
 - A correction with a date is refused if it was dated before a total that the station then took first. Its sender makes it again.
-- Rows of 0.15.0 read as "totals" until their rover's next entry, and so do the short rows of a fleet whose period is tight. If the log is lost then, or was lost on 0.15.0, a late total can still undo a correction of that season. We weighed taking such a tally as mixed. That would stop every unattended writer of totals at such a rover, so it only doubts undated keys.
+- Rows of 0.15.0 read as "totals" until their rover's next entry, and so do the short rows of a fleet whose period is tight. If the log is lost then, or was lost on 0.15.0, a late total can still undo a correction of that season. We weighed taking such a tally as mixed. That would stop every unattended writer of totals at such a rover, so it only doubted undated keys. [That was later reversed](bugs/an-unknown-makeup-passed-for-totals.md).
 
 ## The outside cases
 

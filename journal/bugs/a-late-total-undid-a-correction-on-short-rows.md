@@ -10,6 +10,6 @@
 
 **Cost.** A few bytes in that file.
 
-**What stays.** A whole disk takes the trace along. The row of 100 and the total of 1,000 are then the same as for a writer of totals alone, which must be served. The census fills all 40 bits of a short row, so the makeup has no room there.
+A whole disk takes the trace along. Such a tally is now [taken as mixed](an-unknown-makeup-passed-for-totals.md).
 
-**Test.** The case `short-rows-let-a-total-undo-a-correction` demands the right tally of a rover that keeps its trace, and shows the wrong one at a rover that does not.
+**Test.** `a_late_total_undoes_no_correction_on_short_rows`.

@@ -16,4 +16,4 @@ Seed 7004861, one of 1,500 more, had a third cause. A listed input kept the doub
 
 **Tests.** `an_older_log_that_has_the_only_snapshot_…`, the two after it, and `an_image_from_an_earlier_epoch_…`.
 
-**What stays.** One of 2,000 seeds of `search --machines --stations 4 --runs 16` ends with an `unknown` that its judge does not allow. Seed 788 does so on 0.15.0 too, after four images in four runs. It has not been traced.
+**What stays.** One of 2,000 seeds of `search --machines --stations 4 --runs 16` ends with an `unknown` that its judge does not allow. That was seed 788, which had [another cause](a-season-s-first-commit-left-an-input-unknown.md).

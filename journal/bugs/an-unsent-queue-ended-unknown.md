@@ -18,7 +18,7 @@
 
 Nor does a tally that has not moved show that nothing was sent, since a correction may have followed. So `test_a_death_in_mid_sending_counts_no_input_twice` cannot ask for 299 of 300, as it did at 5199709a. That release took an input with no saved sending for unsent, which is false in the first history.
 
-**Tests.** `test_known_issue_an_unsent_queue_counts_after_a_lost_log` is expected to fail. `test_a_queued_input_that_another_has_sent_counts_once_after_a_lost_log` plays the first history, with `submit`.
+**Tests.** `test_known_issue_an_unsent_queue_counts_after_a_lost_disk` is expected to fail. `test_a_queued_input_that_another_has_sent_counts_once_after_a_lost_log` plays the first history, with `submit`.
 
 ## A queue from after the loss
 

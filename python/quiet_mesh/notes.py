@@ -177,8 +177,8 @@ def from_before_the_lapse(resend: dict[str, Any], lapse: dict[str, Any] | None) 
     """The `resend` of now, for a key that may have been sent within the station's lapse."""
     if not lapse:
         return resend
-    run, date = min(resend["unanswered"], lapse["after"] or 0), _LEAP.sub("", resend["date"])
-    return {"unanswered": run, "epoch": 0, "date": date}
+    date = {"date": _LEAP.sub("", resend["date"])} if "date" in resend else {}
+    return date | {"unanswered": min(resend["unanswered"], lapse["after"] or 0), "epoch": 0}
 
 
 def _is_within(date: dict[str, int], lapse: dict[str, Any]) -> bool:

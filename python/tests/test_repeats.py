@@ -6,7 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from conftest import Camp
+from conftest import Camp, known_issue
 from quiet_mesh import Refused, Station, Unconfirmed
 
 ROVER = "fleet/station-0"
@@ -72,3 +72,19 @@ def test_an_order_that_shut_out_hardware_took_is_unconfirmed_and_not_refused(cam
     camp.play()
     with pytest.raises(Unconfirmed):
         Station(ROVER, 150).order("ford", to=1, key="k")
+
+
+@known_issue
+def test_known_issue_a_correction_that_waited_with_no_date_stays_in_its_season(camp: Camp) -> None:
+    camp.play()
+    camp.run(f"submit {ROVER} --add 100")
+    camp.catch_up(1)
+    camp.kill("0")
+    Path(ROVER, "api.date").unlink()
+    camp.run(f"submit {ROVER} --add -30 --key fix --timeout 0", code=2)
+    camp.stations(0)
+    camp.new_season(camp.last_run + 3)
+    camp.catch_up(4)
+    camp.run(f"submit {ROVER} --add 50")
+    camp.run(f"submit {ROVER} --add -30 --key fix", code=None)
+    assert camp.play()["sum"] == 50

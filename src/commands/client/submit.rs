@@ -52,7 +52,7 @@ pub struct Submit {
     /// The field to change [default: tally]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
-    /// An idempotency key: the same command again then changes nothing [default: random, or a hash of the record]
+    /// An idempotency key: the same command again then changes nothing, while the rover's disk or this machine's notes last [default: random, or a hash of the record]
     #[arg(long, allow_hyphen_values = true, value_parser = parse_key::<Submit>)]
     key: Option<String>,
     /// Go on with an earlier submit: send the input again only if it is lost
