@@ -40,6 +40,12 @@ def last_word(camp: Camp, call: Call) -> str:
     return until(lambda: camp.play() and attempt(line, call))
 
 
+def send_once(camp: Camp, line: Subscriber, call: Call) -> None:
+    """Makes the call until the gateway has answered, and plays no run."""
+    witness = camp.subscribe()
+    until(lambda: attempt(line, call) or any('"final":false' in it for it in witness.texts(FATE)))
+
+
 def lose_everything(camp: Camp) -> Subscriber:
     camp.kill("gateway", "broker")
     camp.wipe_rover_0()
@@ -122,7 +128,7 @@ def test_a_key_that_first_came_in_a_recovery_counts_once(camp: Camp, crew: Subsc
     assert last_word(camp, lambda it: it.add(1, key="first")) == "counted"
     camp.catch_up(2)
     line = restart_both(camp, crew)
-    until(lambda: attempt(line, lambda it: it.add(5, key="k")) or line.texts(FATE))
+    send_once(camp, line, lambda it: it.add(5, key="k"))
     until(lambda: camp.play()["sum"] == 6)
     lose_everything(camp)
     assert last_word(camp, lambda it: it.add(5, key="k")) != "counted"
@@ -134,7 +140,7 @@ def test_notes_vouch_for_a_key_that_first_comes_after_a_loss_and_a_restart(
 ) -> None:
     assert last_word(camp, lambda it: it.add(100, key="old")) == "counted"
     line = restart_both(camp, lose_everything(camp))
-    until(lambda: attempt(line, lambda it: it.add(5, key="new")) or line.texts(FATE))
+    send_once(camp, line, lambda it: it.add(5, key="new"))
     assert last_word(camp, lambda it: it.add(5, key="new")) == "counted"
     assert camp.play()["sum"] == 105
 
@@ -170,7 +176,7 @@ def send_to_an_image(camp: Camp, crew: Subscriber, call: Call) -> str:
     Path("image").rename("fleet/station-0")
     camp.stations(0)
     line = connect(camp)
-    until(lambda: attempt(line, call) or line.texts(FATE))
+    send_once(camp, line, call)
     return last_word(camp, call)
 
 

@@ -88,3 +88,22 @@ def test_known_issue_a_correction_that_waited_with_no_date_stays_in_its_season(c
     camp.run(f"submit {ROVER} --add 50")
     camp.run(f"submit {ROVER} --add -30 --key fix", code=None)
     assert camp.play()["sum"] == 50
+
+
+def test_another_tally_s_totals_refuse_no_correction(site: Camp) -> None:
+    Path("mesh").mkdir()
+    Path("mesh/scenario.toml").write_text(
+        'range_m = 100\nruns = 1\nalgorithms = ["census", "max:ore_tally"]\n'
+        "[class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n"
+    )
+    Path("mesh/stations.csv").write_text("id,x_m,y_m\n0,0,0\n1,1,0\n2,2,0\n3,3,0\n")
+    site.fleet("--unfenced")
+    site.play()
+    site.recover_from_a_lost_log()
+    (station := Station(ROVER)).call("/v1/inputs", {"add": 100})
+    site.catch_up(1)
+    station.call("/v1/total", {"field": "ore_tally", "total": 1})
+    date = station.call("/v1/status")["resend"]["date"]
+    station.call("/v1/total", {"field": "ore_tally", "total": 2})
+    station.call("/v1/inputs", {"add": -30, "key": "fix", "date": date})
+    assert site.play()["sum"] == 70

@@ -22,21 +22,25 @@ fn a_change_that_no_run_has_committed_refuses_no_input() {
     }
 }
 
-fn lose_log(fleet: &Fleet) {
-    fleet.erase("fleet/station-2/state");
-    fs::remove_file(fleet.dir().join("fleet/station-2/identity/own-entry")).unwrap();
+fn lose_log(fleet: &Fleet, id: usize) {
+    fleet.erase(&format!("fleet/station-{id}/state"));
+    fs::remove_file((fleet.dir()).join(format!("fleet/station-{id}/identity/own-entry"))).unwrap();
+}
+
+fn start_all(fleet: &mut Fleet) {
+    fleet.start_channel("virtual");
+    let all = 0..fleet.scenario().stations.len();
+    all.clone().for_each(|id| fleet.switch_on(id));
+    all.for_each(|id| fleet.await_epoch(id, 0));
 }
 
 /// `rows-of-0.15.0.sh` has added 4 and 1,000 at rover 2.
 fn upgraded(is_log_lost: bool) -> Fleet {
     let mut fleet = Fleet::unpacked("rows-of-0.15.0");
     if is_log_lost {
-        lose_log(&fleet);
+        lose_log(&fleet, 2);
     }
-    fleet.start_channel("virtual");
-    let all = 0..fleet.scenario().stations.len();
-    all.clone().for_each(|id| fleet.switch_on(id));
-    all.for_each(|id| fleet.await_epoch(id, 0));
+    start_all(&mut fleet);
     fleet.play_until(4..10, |run| fleet.result(2, run)["count"] == 8);
     fleet
 }
@@ -53,7 +57,7 @@ fn so_may_the_rows_that_go_on_from_it() {
     let mut fleet = upgraded(true);
     let after = fleet.status(2)["next_run"]["run"].as_u64().unwrap();
     fleet.stations.remove(&2);
-    lose_log(&fleet);
+    lose_log(&fleet, 2);
     fleet.switch_on(2);
     fleet.await_epoch(2, 0);
     fleet.play_until(after..after + 6, |run| fleet.result(2, run)["count"] == 8);
@@ -74,4 +78,50 @@ fn refuse_a_total(fleet: &Fleet) {
     assert_eq!(problem.tally, Some(1004));
     let total = Total::new(3004).revision(problem.revision.unwrap());
     assert_eq!(send(total).unwrap().tally, 3004);
+}
+
+/// Release 0.15.0 has provisioned 8 rovers on `sx1262-sf5`, with `period_s` 1 and `save_ms` 20. That leaves no time
+/// for rows with a makeup.
+#[test]
+fn a_late_total_undoes_no_correction_on_short_rows() {
+    let mut fleet = Fleet::unpacked("short-rows-of-0.15.0");
+    start_all(&mut fleet);
+    let send = |fleet: &Fleet, id, total| fleet.client(id).send_total(&total, Duration::ZERO);
+    let (writer, keeps_trace, loses_disk) = (2, 3, 4);
+    for id in [writer, keeps_trace, loses_disk] {
+        send(&fleet, id, Total::new(1000)).unwrap();
+    }
+    for id in [keeps_trace, loses_disk] {
+        (fleet
+            .client(id)
+            .submit(&Submission::subtract(900).key("fix")))
+        .unwrap();
+    }
+    let run = fleet.play_until(0..6, |run| fleet.result(0, run)["sum"] == 1200);
+    for id in [writer, keeps_trace, loses_disk] {
+        fleet.result(id, run);
+        fleet.stations.remove(&id);
+        lose_log(&fleet, id);
+        if id == loses_disk {
+            fs::remove_file(fleet.dir().join("fleet/station-4/identity/log-trace")).unwrap();
+        }
+        fleet.switch_on(id);
+        fleet.await_epoch(id, 0);
+    }
+    let run = fleet.play_until(run + 1..run + 8, |run| fleet.result(0, run)["count"] == 8);
+    send(&fleet, writer, Total::new(1001)).unwrap();
+    for id in [keeps_trace, loses_disk] {
+        fleet.result(id, run);
+        let Err(Error::Refused(problem)) = send(&fleet, id, Total::new(1000)) else {
+            panic!("rover {id} takes it");
+        };
+        assert_eq!(problem.tally, Some(100));
+        send(
+            &fleet,
+            id,
+            Total::new(150).revision(problem.revision.unwrap()),
+        )
+        .unwrap();
+    }
+    fleet.play_until(run + 1..run + 4, |run| fleet.result(0, run)["sum"] == 1301);
 }

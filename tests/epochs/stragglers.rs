@@ -111,6 +111,12 @@ fn stations_whose_disks_are_full_follow_each_epoch_and_save_it_once_they_can() {
         |fleet: &Fleet, id, epoch| fleet.has(&format!("fleet/station-{id}/identity/epoch-{epoch}"));
     assert!(has(&fleet, 7, 0) && !has(&fleet, 7, 2));
 
+    fleet.copy("fleet/station-7", "other");
+    fleet.refuses(
+        "dropped fleet/station-7 --resend --other other",
+        "only in memory",
+    );
+
     // It starts in the epoch on its disk, and catches up.
     fleet.restart(7);
     fill_disks(&fleet, relay..last, false);

@@ -26,6 +26,9 @@ pub(crate) struct Binding {
     /// Where the folder was at its last start, and its [birth](Folder::birth).
     #[serde(default)]
     last_place: Option<(String, u64)>,
+    /// Set by a `bind` that does not say that it was moved, until its next start.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
 }
 
 impl Binding {
@@ -99,6 +102,7 @@ impl Binding {
             machine: machine.recalling(self.machine),
             doubted_at,
             last_place: place_of(folder),
+            is_restored: false,
             ..self
         }
     }
@@ -189,6 +193,7 @@ pub fn bind_to_this_machine(
         },
         last_place: None,
         doubted_at: None,
+        is_restored: kept_home.is_none(),
     };
     if arrival == Some(Arrival::Restored) {
         mark.erase().context("cannot erase identity/mark")?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{DroppedInput, Error, Fate, Problem, Receipt};
 use quiet_mesh_core::{Catalog, Refusal};
-use quiet_mesh_station::{Folder, StoppedLog};
+use quiet_mesh_station::{Folder, StoppedLog, epoch_of};
 use serde::Serialize;
 
 use super::{Limit, OFFER_S, connect, parse_key, remark, tell, verdict};
@@ -75,7 +75,13 @@ impl Dropped {
         let mut logs: Vec<_> = self.other.iter().map(open).collect::<Result<_>>()?;
         let mut inputs = client.dropped()?;
         if !logs.is_empty() {
-            logs.insert(0, StoppedLog::open(&Folder::new(&self.folder), catalog)?);
+            let own = Folder::new(&self.folder);
+            // By an earlier epoch it would seem to have seen every row that other hardware has written.
+            ensure!(
+                epoch_of(&own)? >= status.epoch,
+                "the station has its epoch only in memory: mend its disk, and repeat this"
+            );
+            logs.insert(0, StoppedLog::open(&own, catalog)?);
         }
         for key in &self.key {
             let is_listed = inputs.iter().any(|it| it.key.as_ref() == Some(key));

@@ -701,3 +701,19 @@ fn a_spare_that_has_lost_its_log_in_a_new_season_vouches_for_no_resend() {
         assert_eq!(told.unwrap(), None);
     }
 }
+
+#[test]
+fn a_spare_s_input_with_the_same_key_and_another_amount_is_not_the_dropped_one() {
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&by(500).key("k"));
+    fleet.offer(by(7).key("k")).unwrap();
+    assert_eq!(fleet.play(1), 107);
+    let (spare, its_store) = (fleet.0[X].node.inquiry(None), fleet.0[X].store.clone());
+    fleet.take_back(&original);
+    fleet.play(3);
+    let Host { node, store, .. } = &fleet.0[X];
+    let told = quiet_mesh_core::Inquiry::was_counted_by_any(
+        &receipt,
+        &[(&node.inquiry(None), store), (&spare, &its_store)],
+    );
+    assert_eq!(told.unwrap(), Some(false));
+}

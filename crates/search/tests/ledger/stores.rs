@@ -125,6 +125,32 @@ fn a_lost_reading_is_taken_again_unless_a_later_one_has_been() {
     }
 }
 
+/// The image is sure only of a run before the lost reading's.
+#[test]
+fn nor_if_the_later_one_had_an_image_s_date() {
+    let mut fleet = Fleet::new();
+    let (image, keys) = (fleet.0[X].store.clone(), fleet.0[X].keys.clone());
+    fleet.play(4);
+    let lost = fleet.offer(priority(80).key("older")).unwrap().receipt;
+    fleet.lose_store(X, &image, Lost);
+    fleet.0[X].keys = keys;
+    fleet.play(1);
+    fleet.restart(X);
+    let resend = fleet.0[X].node.resend().unwrap();
+    let later = Input {
+        unanswered: Some(resend.unanswered),
+        epoch: Some(resend.epoch),
+        date: resend.date.map(Box::new),
+        first_date: true,
+        ..priority(20).key("later")
+    };
+    fleet.play(2);
+    fleet.offer(later).unwrap();
+    fleet.play(1);
+    let resent = fleet.offer(again(priority(80).key("older"), &lost));
+    assert_eq!(resent, Err(Refusal::Superseded));
+}
+
 #[test]
 fn of_two_lost_readings_of_one_run_the_later_stays_whichever_is_sent_again_first() {
     for order in [[0, 1], [1, 0]] {

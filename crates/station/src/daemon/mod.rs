@@ -151,6 +151,8 @@ impl Daemon {
         }
         if binding.is_copy(folder) {
             node.doubt_open_orders();
+        }
+        if binding.is_copy(folder) || binding.is_restored {
             node.doubt_log();
         }
         let binding = binding.after_start(folder, machine, node.snapshot_runs());

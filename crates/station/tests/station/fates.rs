@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Submission};
 use quiet_mesh_core::{Catalog, Receipt};
-use quiet_mesh_station::StoppedLog;
+use quiet_mesh_station::{Arrival, StoppedLog, bind_to_this_machine};
 
 use crate::disk::{Faults, volume};
 use crate::fixture::*;
@@ -822,25 +822,31 @@ fn so_do_they_for_one_that_first_comes_after_a_restart() {
     }
 }
 
-/// As from a backup of all its files.
+/// As from a backup of all its files, on the same card or on a new one.
 #[test]
 fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
-    let mut site = Site::start(&rovers(4));
-    let (folder, aside) = (site.folder(0).path().to_owned(), site.path("aside"));
-    site.play_through(0);
-    site.stop(0);
-    copy_folder(&folder, &aside);
-    site.start_stations([0]);
-    site.add(0, 20, "lost");
-    site.play_through(2);
-    site.stop(0);
-    fs::remove_dir_all(&folder).unwrap();
-    copy_folder(&aside, &folder);
-    site.start_stations([0]);
-    assert_eq!(send_bare(&site, 1, "new"), Err("busy".into()));
-    site.play_through(4);
-    assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
-    assert_eq!(site.client(0).dropped().unwrap(), []);
+    for arrival in [None, Some(Arrival::Restored)] {
+        let mut site = Site::start(&rovers(4));
+        let (folder, aside) = (site.folder(0).path().to_owned(), site.path("aside"));
+        site.play_through(0);
+        site.stop(0);
+        copy_folder(&folder, &aside);
+        site.start_stations([0]);
+        site.add(0, 20, "lost");
+        site.play_through(2);
+        site.stop(0);
+        fs::remove_dir_all(&folder).unwrap();
+        copy_folder(&aside, &folder);
+        if arrival.is_some() {
+            let catalog = Catalog::default();
+            bind_to_this_machine(&site.folder(0), &catalog, arrival, || Ok(None)).unwrap();
+        }
+        site.start_stations([0]);
+        assert_eq!(send_bare(&site, 1, "new"), Err("busy".into()));
+        site.play_through(4);
+        assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
+        assert_eq!(site.client(0).dropped().unwrap(), []);
+    }
 }
 
 /// An image of a whole disk has the notes too, and its folder is the same one.

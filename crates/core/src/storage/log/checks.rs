@@ -5,7 +5,7 @@ use super::keeper::Keeper;
 use super::receipt::{digest_of_tally, name_of_total};
 use super::records::{Given, Logged};
 use super::{Log, Stamp};
-use crate::{Change, Input, Refusal, Run, Screened};
+use crate::{Change, Input, Receipt, Refusal, Run, Screened};
 
 impl Keeper {
     /// Whether other hardware may have written the row after run `lost`. A client that does not date a loss
@@ -84,7 +84,16 @@ impl Keeper {
         }
         let date = input.date.as_ref().filter(|it| it.number.is_none());
         let mut numbers = log.readings.iter().filter_map(|it| it.as_ref()?.number);
-        (date.and_then(|it| it.clues.corrected)).is_some_and(|total| {
+        // A date names the waiting total of any tally. None is lost if this very start has given it.
+        let is_own = |date: &Receipt| {
+            self.standing
+                .term()
+                .is_some_and(|it| it <= date.since().run)
+        };
+        let total = date
+            .filter(|it| !is_own(it))
+            .and_then(|it| it.clues.corrected);
+        total.is_some_and(|total| {
             !log.gaps.is_empty() && !numbers.any(|it| name_of_total(it) == total)
         })
     }

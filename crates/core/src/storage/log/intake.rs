@@ -355,9 +355,8 @@ impl Keeper {
         if change.kind() == FieldKind::Reading {
             // A reading is held against others by its earliest run, and they against it by its latest.
             let told = input.receipt.as_ref().filter(|it| it.number.is_some());
-            let run = told
-                .map_or(0, |it| it.first_run.min(run))
-                .max(logged.given.run);
+            let latest = told.map(|it| it.first_run).max(input.last_leap());
+            let run = latest.map_or(0, |it| it.min(run)).max(logged.given.run);
             log.readings[field] = Some(Given {
                 run,
                 ..logged.given
