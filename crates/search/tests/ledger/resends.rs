@@ -5,7 +5,7 @@ use quiet_mesh_client::{Delivery, Submission};
 use crate::*;
 
 fn delivery(input: Input) -> Delivery {
-    Delivery::new(Submission::from(&input.key("k")))
+    Delivery::new(Submission::from(&input.key("k"))).vouched_for()
 }
 
 impl Fleet {
