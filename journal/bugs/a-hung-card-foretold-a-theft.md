@@ -14,7 +14,7 @@
 | Step back whenever a write has lasted a whole run | On the virtual clock a busy machine would then change the taps |
 | Name a change that has not been checked | The core would have to parse announcements, and the firmware has no room |
 
-**Left.** While the first announcement waits for the disk's thread, no other is taken. If a rival then displaces it, that root still steps back. `known-issues/hung-card-at-the-root-foretells-a-second-change` shows that, and its control is the case that is mended.
+**A second change.** At first no other announcement was looked at while one waited for the disk's thread, so the root still stepped back when a rival displaced it. Now all that a run brings is looked at, and queued for the disk. `a_root_whose_disk_hangs_on_one_change_does_not_foretell_a_theft` holds that.
 
 **Cost.** A relay checks each signature twice.
 

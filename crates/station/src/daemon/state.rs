@@ -25,6 +25,9 @@ use crate::fleet::{Identity, ShutOut, unsaved};
 /// The most notifications that wait for a blocked API thread.
 const MAX_NOTIFICATIONS: usize = 2048;
 
+/// While a disk hangs, runs may bring the same ones again and again. It gets only the latest.
+const MOST_WAITING_ANNOUNCEMENTS: usize = 8;
+
 /// A card that could make so many saves in the time of one also has time for the keys in mid-run.
 const QUICK_SAVES: u32 = 3;
 
@@ -284,12 +287,16 @@ impl State {
             .as_ref()
             .is_some_and(|it| unsaved::has(&it.path));
         self.changes.follow(&mut self.node);
-        if !self.chores.is_taking_announcement {
-            let heard = self.changes.take_heard(&mut self.node);
-            self.glance_at(&heard);
-            self.chores.is_taking_announcement = !heard.is_empty();
-            self.chores.announcements = heard;
-        }
+        // Pieces can wait where they are. What a run has brought must be seen though the disk hangs on an earlier one.
+        let heard = match self.chores.is_taking_announcement {
+            true => self.changes.take_delivered(&mut self.node),
+            false => self.changes.take_heard(&mut self.node),
+        };
+        self.glance_at(&heard);
+        self.chores.is_taking_announcement |= !heard.is_empty();
+        let waiting = &mut self.chores.announcements;
+        waiting.drain(..waiting.len().saturating_sub(MOST_WAITING_ANNOUNCEMENTS));
+        waiting.extend(heard);
     }
 
     pub(super) fn overhear(&mut self, frame: &[u8]) {
@@ -413,7 +420,8 @@ impl State {
     }
 
     pub(super) fn announcement_taken(&mut self, error: Option<String>) {
-        (self.chores.is_taking_announcement, self.announcement_error) = (false, error);
+        self.chores.is_taking_announcement = !self.chores.announcements.is_empty();
+        self.announcement_error = error;
         self.tell(Notification::Changed);
     }
 

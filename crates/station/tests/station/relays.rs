@@ -4,6 +4,7 @@ use std::fs;
 
 use quiet_mesh_core::{Courier, Fountain, Keys, PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_radio::control::Clock;
+use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_station::{Daemon, OperatorFolder, Secret, announce, hand_announcement};
 use quiet_mesh_testbed::roster_of;
@@ -40,11 +41,17 @@ pub fn heard(site: &Site, run: Run) -> Vec<String> {
 
 /// That of an epoch which changes only the keys.
 pub fn announcement(site: &Site, first_run: Run) -> Vec<u8> {
-    let (mut next, changes, out) = (site.roster.clone(), Default::default(), site.path("next"));
+    announcement_of(site, first_run, false)
+}
+
+fn announcement_of(site: &Site, first_run: Run, is_theft: bool) -> Vec<u8> {
+    let (out, seed) = if is_theft { ("theft", 3) } else { ("next", 2) };
+    let (mut next, changes, out) = (site.roster.clone(), Default::default(), site.path(out));
     next.first_run = first_run;
-    let next = next.after(&site.roster, &changes).unwrap();
+    let mut next = next.after(&site.roster, &changes).unwrap();
+    next.is_theft = is_theft;
     let last = OperatorFolder::open(&site.path("fleet")).unwrap();
-    let secret = Secret::Insecure { seed: 2 };
+    let secret = Secret::Insecure { seed };
     announce(&out, &last, &next, None, secret, &changes).unwrap();
     fs::read(out.join("announcement")).unwrap()
 }
@@ -119,6 +126,42 @@ fn a_relay_that_is_paused_as_an_epoch_begins_does_not_show_it() {
         twin
     });
     assert!(early != late, "the control: the posts hear that relay");
+}
+
+#[test]
+fn a_root_whose_disk_hangs_on_one_change_does_not_foretell_a_theft() {
+    let mut ground = scenario();
+    // Only a post at the edge of its reach can tell one proposer from its neighbour.
+    let layout = ground.layout().unwrap().unwrap();
+    let stations = (0..).zip(&layout.fence().stations);
+    let root = *stations.min_by_key(|it| layout.rank(it.0)).unwrap().1;
+    let reach_m = layout.fence().design.reach_m;
+    let edge = |nth| shifted(root.place(), reach_m - 5.0, f64::from(nth));
+    ground.posts = Post::numbered(Vec::from_iter((0..12).map(edge)));
+    let play = |has_changes: bool| {
+        let mut site = start(&ground);
+        site.stop(root.id);
+        let line = line(&site, "line", Frames::InTime);
+        let daemon = Daemon::open(&site.folder(root.id), line, &Default::default());
+        (site.stations).insert(root.id, Running::start(daemon.unwrap()));
+        site.await_time();
+        play_in_its_time(&mut site, 0);
+        // Its disk's thread takes this lock for each announcement.
+        let epochs = fs::File::open(site.file(root.id, "identity")).unwrap();
+        epochs.lock().unwrap();
+        for (run, is_theft) in [(1, false), (3, true)] {
+            if has_changes {
+                rekey(&site, 0, &announcement_of(&site, 30 - run, is_theft));
+            }
+            (run..run + 2).for_each(|run| play_in_its_time(&mut site, run));
+        }
+        play_in_its_time(&mut site, 5);
+        let first_run = site.status(1).next_epoch.map(|it| it.first_run);
+        assert_eq!(first_run, has_changes.then_some(27));
+        epochs.unlock().unwrap();
+        [4, 5].map(|run| heard(&site, run))
+    };
+    assert!(play(true) == play(false));
 }
 
 #[test]
