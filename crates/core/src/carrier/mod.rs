@@ -28,6 +28,8 @@ pub(crate) struct Command {
     pub deferred_through: Option<Run>,
     /// Whether the station has saved its keys, and so can vote for it.
     pub has_keys: bool,
+    /// Whether the station does not count among those who may be the first to name it.
+    pub abstains: bool,
     /// See [`Named::ends_fence`].
     pub ends_fence: bool,
     /// Whether the station brings it to a fence that lacks it.

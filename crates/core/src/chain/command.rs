@@ -43,13 +43,16 @@ impl Epoch {
         offered: Option<Candidate>,
         hold: impl Fn(StationId) -> bool,
     ) -> Header {
-        let sound = voters.iter().filter(|it| it.disk == Disk::Sound);
-        let is_quorum = |counts: &dyn Fn(&Entrant) -> bool| {
-            header.is_quorum(self, sound.clone().filter(|it| counts(it)).map(|it| it.id))
-        };
         // If it cannot have committed, no run need wait for it. Its last holder may be gone.
-        let may_have_committed =
-            |named: &Named| !is_quorum(&|it| it.snapshot.is_none_or(|it| it.run < named.since));
+        let may_have_committed = |named: &Named| {
+            let has_not_voted = |it: &&Entrant| match it.disk {
+                Disk::Sound => it.snapshot.is_none_or(|it| it.run < named.since),
+                // A run that names a command matters, so a vote for it is in the mark.
+                Disk::Behind { idle_from } => idle_from <= named.since,
+                Disk::Unmarked => false,
+            };
+            !header.is_quorum(self, voters.iter().filter(has_not_voted).map(|it| it.id))
+        };
         // Posts may hear a change begin, so none rides on a proposal that needs a rover's word.
         let is_voters_own = base.is_none_or(|base| {
             base.voters.is_fixed == header.voters.is_fixed
@@ -57,8 +60,9 @@ impl Epoch {
                     .iter()
                     .any(|it| it.snapshot == Some(self.version(base)))
         });
-        let new =
-            offered.filter(|it| it.is_in_time && is_voters_own && is_quorum(&|it| hold(it.id)));
+        let sound = voters.iter().filter(|it| it.disk == Disk::Sound);
+        let is_held = || header.is_quorum(self, sound.map(|it| it.id).filter(|&it| hold(it)));
+        let new = offered.filter(|it| it.is_in_time && is_voters_own && is_held());
         let deferrable = offered.filter(|it| it.may_be_deferred);
         let has_holders =
             || header.is_quorum(self, voters.iter().map(|it| it.id).filter(|&it| hold(it)));

@@ -291,6 +291,7 @@ impl Changeover {
             epoch.deferred_through((self.fleet.link().season, self.fleet.rest()));
         node.hold_command(Some(Command {
             ends_fence,
+            abstains: self.abstains(pending, node),
             serial: epoch.serial,
             first_run: epoch.first_run,
             last_run: epoch.last_run,
@@ -329,12 +330,17 @@ impl Changeover {
 
     /// The announcements that have arrived. One from a beacon waits while the station takes part in a run.
     pub fn take_heard(&mut self, node: &mut Node) -> Vec<Heard> {
-        let (is_over, may_switch) = (self.is_between_runs(node), self.may_switch(node));
-        let pieces = self
-            .courier
-            .as_mut()
-            .and_then(|it| it.take_pieces(may_switch));
-        let whole = match is_over {
+        let may_switch = self.may_switch(node);
+        let pieces = (self.courier.as_mut()).and_then(|it| it.take_pieces(may_switch));
+        let mut heard = self.take_delivered(node);
+        heard.extend(pieces.map(Heard::Pieces));
+        heard.append(&mut self.early);
+        heard
+    }
+
+    /// Only those that a fence's last run has brought.
+    pub fn take_delivered(&mut self, node: &mut Node) -> Vec<Heard> {
+        let whole = match self.is_between_runs(node) {
             true => node.take_announcements(),
             false => Vec::new(),
         };
@@ -345,11 +351,7 @@ impl Changeover {
             self.followers =
                 Vec::from_iter(followers.iter().map(|it| Heard::Whole(it[1..].into())));
         }
-        let heard = whole
-            .into_iter()
-            .map(Heard::Whole)
-            .chain(pieces.map(Heard::Pieces));
-        heard.chain(self.early.drain(..)).collect()
+        whole.into_iter().map(Heard::Whole).collect()
     }
 
     /// Writes what the station says in `slot`: a piece of an announcement, or else the `node`'s frame.
@@ -393,6 +395,28 @@ impl Changeover {
     /// Whether the fleet plays `run` in an epoch that the station has no keys for.
     pub fn is_shut_out(&self, run: Run) -> bool {
         (self.next()).is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
+    }
+
+    /// Rovers decide whether and when lost disks are recovered, and posts hear a change begin. So a voter that has
+    /// recovered since a command was signed never helps to name that, and with no other quorum it lapses. A theft
+    /// must not.
+    fn abstains(
+        &self,
+        Pending {
+            epoch, standing, ..
+        }: &Pending,
+        node: &Node,
+    ) -> bool {
+        let is_open = *standing == Standing::Offered && self.holdings.named != Some(epoch.serial);
+        let signed_by = || {
+            let allowance = Allowance::of(&self.fleet, self.blob.len() as u16 - 1);
+            epoch.first_run.saturating_sub(allowance.runs)
+        };
+        let recovery = node.last_recovery().filter(|_| is_open && !epoch.is_theft);
+        recovery.is_some_and(|it| {
+            it.command == Some(epoch.serial)
+                || (signed_by()..=self.open_run(node)).contains(&it.run)
+        })
     }
 
     fn passes_on_a_commit(&self) -> bool {

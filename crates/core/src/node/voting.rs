@@ -4,10 +4,12 @@ use alloc::vec::Vec;
 
 use super::Node;
 use crate::account::Account;
+use crate::basics::IS_SMALL;
 use crate::chain::{Disk, Header};
 use crate::snapshot::claim::OWNED_LATELY;
 use crate::snapshot::count;
 use crate::storage::store::load;
+use crate::storage::voter::Recovery;
 use crate::{Record, Run, Store, StoreError, Time};
 
 impl Node {
@@ -73,6 +75,11 @@ impl Node {
         (is_forced && last.epoch < link.number && last.run >= link.start.run).then_some(last.run)
     }
 
+    /// When a fixed voter's disk last became sound again.
+    pub(crate) fn last_recovery(&self) -> Option<Recovery> {
+        self.account.voter.recovery.filter(|_| !IS_SMALL)
+    }
+
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
     pub(super) fn save_proposal(&mut self) {
         let is_due = self.proposal_saved != self.playing && !self.lacks_named_command();
@@ -90,7 +97,18 @@ impl Node {
             (carrier.sealed_header()).and_then(|it| Some((it, carrier.replica()?))),
             carrier.proposal(),
         ) {
-            (Some((header, replica)), _) => account.save_replica(header, &replica),
+            (Some((header, replica)), _) => {
+                let (link, command) = (self.fleet.link(), self.command.map(|it| it.serial));
+                // New hardware has no mark either, but no run waits for a rover on its account.
+                if link.is_among(header.voters, self.id) {
+                    (account.voter).note_recovery(
+                        link,
+                        Recovery { run, command },
+                        &mut account.saver,
+                    );
+                }
+                account.save_replica(header, &replica);
+            }
             (None, Some(proposal)) if self.fleet.may_vote(self.id) => account.vote_for(proposal),
             (None, Some(proposal)) => {
                 self.is_save_due = account.is_logging(run) || account.saver.has_failed();
@@ -114,6 +132,9 @@ impl Node {
         self.recall_mark(mark.as_deref());
         self.pass_on_replica(load::<Vec<u8>>(store, Record::Replica)?.as_deref());
         self.last_header = self.account.voter.replica;
+        if !IS_SMALL {
+            self.account.voter.recovery = load(store, Record::Recovery)?;
+        }
         Ok(())
     }
 

@@ -49,6 +49,8 @@ pub enum Record {
     Replica,
     /// What the station has last voted for. A driver [keeps it apart](crate::Node::recall_mark) if it can.
     Mark,
+    /// When a fixed station's disk last became sound again.
+    Recovery,
     /// The runs in which the station may have endorsed a proposal that it never held.
     Endorsed,
     /// The numbers that no run had.
@@ -84,6 +86,7 @@ impl Record {
             Record::Asks => (42, 0),
             Record::Replica => (43, 0),
             Record::Mark => (44, 0),
+            Record::Recovery => (44, 1),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
@@ -133,6 +136,7 @@ impl Record {
             Asks,
             Replica,
             Mark,
+            Recovery,
             Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{Disk, Epoch, Header, Mark, Version};
 use crate::storage::saver::Saver;
 use crate::storage::store::encode;
-use crate::{Record, Run};
+use crate::{Record, Run, Serial};
 
 /// The value of [`Record::Mark`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,6 +14,15 @@ pub struct MarkRecord {
     pub mark: Mark,
     /// The [folder](crate::Node::move_into) in which that is so. A copy cannot know what its original has done since.
     pub home: Option<u64>,
+}
+
+/// The value of [`Record::Recovery`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// That of the proposal which made the disk sound.
+    pub run: Run,
+    /// The command that the station held then.
+    pub command: Option<Serial>,
 }
 
 #[derive(Clone, Default)]
@@ -25,6 +34,7 @@ pub(crate) struct Voter {
     up_from: Option<Run>,
     /// That of the replica which a fixed station has saved, while it can read that.
     pub replica: Option<Header>,
+    pub recovery: Option<Recovery>,
 }
 
 impl core::hash::Hash for Voter {
@@ -84,6 +94,13 @@ impl Voter {
     /// The same for a fixed station.
     pub fn fixed_disk(&self, epoch: &Epoch, run: Run) -> Disk {
         self.disk(epoch, run, Some(self.replica.map(|it| epoch.version(&it))))
+    }
+
+    /// Records the `recovery`, if a fixed voter that is about to save a proposal has no sound disk.
+    pub fn note_recovery(&mut self, epoch: &Epoch, recovery: Recovery, saver: &mut Saver) {
+        if self.fixed_disk(epoch, recovery.run) != Disk::Sound {
+            saver.save_record(encode(Record::Recovery, self.recovery.insert(recovery)));
+        }
     }
 
     /// Marks the proposal with this `header`, which must be in the same write. The vote follows the sync.

@@ -7,6 +7,8 @@ mod operator;
 mod station;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod twins;
 mod world;
 
 use std::collections::BTreeSet;

@@ -7,9 +7,9 @@ use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::chain::{Electorate, Membership};
 use quiet_mesh_core::change::Ancestors;
 use quiet_mesh_core::{
-    ANNOUNCEMENT_LAYOUT, Census, Charter, Enclosure, Fleet, KeyTree, Keys, Leaf, Readers,
-    Recipient, Role, Run, Secrets, Serial, StationId, TableHistory, Trailer, insecure_secret,
-    operator_secret, quorum_of, serial_of,
+    ANNOUNCEMENT_LAYOUT, Algorithm, Census, Charter, Enclosure, Fleet, KeyTree, Keys, Leaf,
+    Readers, Recipient, Role, Run, Secrets, Serial, StationId, TableHistory, Trailer,
+    insecure_secret, operator_secret, quorum_of, serial_of,
 };
 
 /// What a change does beside renewing the keys.
@@ -26,6 +26,11 @@ pub(super) enum Change {
     /// Moves the runs to an unused part of the period, as a new timetable does.
     Move,
     Rest(u8),
+    #[cfg_attr(not(test), expect(dead_code))]
+    Season,
+    /// Takes the vote from this fixed station, by a commit.
+    #[cfg_attr(not(test), expect(dead_code))]
+    Unvote(StationId),
 }
 
 /// An epoch that was signed.
@@ -34,6 +39,8 @@ pub(super) struct Signed {
     pub parent: Option<Serial>,
     pub fleet: Arc<Fleet>,
     pub shift_ns: i64,
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub is_theft: bool,
     /// Empty for the first.
     pub announcement: Vec<u8>,
     /// What its children are abridged by.
@@ -49,6 +56,8 @@ pub(super) struct Signed {
 
 pub(super) struct Operator {
     secret: [u8; 32],
+    /// That of every later epoch.
+    pub algorithm: Arc<dyn Algorithm>,
     /// All that any copy has signed. Stations look up here only what an announcement has told them.
     pub epochs: BTreeMap<Serial, Arc<Signed>>,
 }
@@ -64,6 +73,7 @@ impl Operator {
             parent: None,
             fleet: fleet.clone(),
             shift_ns: 0,
+            is_theft: false,
             announcement: Vec::new(),
             common_text: charter.common_text(&[], &Default::default()),
             ancestors: Ancestors::default(),
@@ -74,6 +84,7 @@ impl Operator {
         };
         Operator {
             secret: operator_secret(&insecure_secret(seed)),
+            algorithm: Arc::new(Census),
             epochs: [(0, Arc::new(first))].into(),
         }
     }
@@ -119,7 +130,7 @@ impl Operator {
         let (issued_ms, mut roles) = (self.epochs.len() as u64, parent.fleet.roles().to_vec());
         let (mut shift_ns, mut rest) = (parent.shift_ns, parent.fleet.rest() as u8);
         let (mut memberships, mut leaves) = (parent.memberships.clone(), parent.leaves.clone());
-        let mut floor = parent.fleet.link().floor;
+        let (mut floor, mut season) = (parent.fleet.link().floor, parent.fleet.link().season);
         match change {
             Change::Nothing => {}
             Change::Theft(id) | Change::Replace(id) => {
@@ -147,6 +158,11 @@ impl Operator {
             }
             Change::Move => shift_ns = -(issued_ms as i64),
             Change::Rest(runs) => rest = runs,
+            Change::Season => season += 1,
+            Change::Unvote(id) => {
+                let gap = &mut memberships[usize::from(id)].gap;
+                *gap = gap.and(number, number + 1);
+            }
         }
         let charter = Charter {
             epoch: number,
@@ -155,9 +171,10 @@ impl Operator {
             shift_ns,
             offset_ns: shift_ns,
             floor,
+            season,
             ..charter(&parent.fleet, &roles, &memberships)
         };
-        let fleet = charter.fleet(Arc::new(Census), parent.fleet.fence().cloned());
+        let fleet = charter.fleet(self.algorithm.clone(), parent.fleet.fence().cloned());
         let fleet = fleet.expect("a rover is left");
         let history = TableHistory::after(&parent.fleet, &fleet, [&self.secret; 2]);
         let trailer = Trailer {
@@ -193,6 +210,7 @@ impl Operator {
             parent: Some(parent.serial),
             fleet,
             shift_ns,
+            is_theft: trailer.is_theft,
             common_text: announcement.clone(),
             announcement,
             ancestors: trailer.ancestors,

@@ -5,7 +5,7 @@ use quiet_mesh_core::change::{RUNS_OF_GRACE, Refusal, Successor};
 use quiet_mesh_core::{PhaseKind, Run, StationId};
 
 use super::operator::Change;
-use super::world::World;
+use super::world::{Sound, World};
 use super::{RUNS_TO_MEET, hand_over};
 use crate::meshes;
 
@@ -13,7 +13,7 @@ const ROVERS: StationId = 6;
 
 /// The west third of a fence is cut off while the rest commits a new timetable. The station that is given that
 /// is the easternmost rover or relay. Returns the tap, and the runs that the fence takes to meet after the heal.
-fn break_and_heal(length_m: f64, rovers_on: &[StationId], is_via_rover: bool) -> (Vec<u64>, Run) {
+fn break_and_heal(length_m: f64, rovers_on: &[StationId], is_via_rover: bool) -> (Vec<Sound>, Run) {
     break_for(6, length_m, rovers_on, is_via_rover)
 }
 
@@ -23,7 +23,7 @@ fn break_for(
     length_m: f64,
     rovers_on: &[StationId],
     is_via_rover: bool,
-) -> (Vec<u64>, Run) {
+) -> (Vec<Sound>, Run) {
     let setup = meshes::fenced(ROVERS.into(), 0, length_m, 1);
     let (mut world, x_m) = (World::new(&setup, false), |id: StationId| {
         setup.mesh.stations[usize::from(id)].x_m

@@ -2,15 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use quiet_mesh_core::{Block, Decision, Event, PhaseKind, Role, Run, Serial, StationId, Time};
+use quiet_mesh_core::{
+    Block, Decision, Event, PhaseKind, Received, Role, Run, Serial, StationId, Time,
+};
 use quiet_mesh_sim::Setup;
-use quiet_mesh_sim::air::Medium;
+use quiet_mesh_sim::air::{Frame, Medium};
 
 use super::operator::{Operator, Signed};
 use super::station::{Station, listening};
 use crate::Coverage;
+
+/// One block in which a fixed station has transmitted, or a post has heard a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Sound {
+    pub run: Run,
+    pub shift_ns: i64,
+    pub block: (u64, PhaseKind),
+    /// A digest of when and how far every fixed station has transmitted.
+    pub fence: u64,
+    /// And of the slot of each frame that posts have heard, and which posts those were.
+    pub posts: u64,
+}
 
 pub(super) struct World {
     pub operator: Operator,
@@ -28,8 +42,7 @@ pub(super) struct World {
     holders: BTreeMap<Serial, BTreeSet<StationId>>,
     /// Those that any station has taken for committed.
     committed: BTreeSet<Serial>,
-    /// For each period, a digest of when and how far every fixed station has transmitted.
-    pub tap: Vec<u64>,
+    pub tap: Vec<Sound>,
     pub faults: Vec<String>,
     pub coverage: Coverage,
     pub trace: Option<Vec<String>>,
@@ -75,10 +88,14 @@ impl World {
 
     /// Plays one period: a run in each part of it that an epoch uses. `between` comes before each block.
     pub fn play_period(&mut self, mut between: impl FnMut(&mut World)) {
+        self.play_parts(|world, _, _| between(world));
+    }
+
+    /// The same, and `between` is told the part's shift and the block.
+    pub fn play_parts(&mut self, mut between: impl FnMut(&mut World, i64, &Block)) {
         let (run, timing) = (self.run, self.stations[0].epoch().fleet.timing().clone());
         let shifts = BTreeSet::from_iter(self.stations.iter().map(|it| it.epoch().shift_ns));
         self.count("periods with two timetables", shifts.len() > 1);
-        self.tap.push(0);
         let mut played = None;
         // A station may change to another part at the period's first reading.
         while let Some(shift_ns) = (self.stations.iter().map(|it| it.epoch().shift_ns))
@@ -86,7 +103,7 @@ impl World {
             .min()
         {
             for block in (0..timing.blocks_per_run()).map(|it| timing.block(it)) {
-                between(self);
+                between(self, shift_ns, &block);
                 self.tell_time(shift_ns, run, block.first_slot);
                 if block.kind != PhaseKind::Silence {
                     let has_beacon =
@@ -157,22 +174,23 @@ impl World {
             }
         }));
         let plans = Vec::from_iter(plans.iter().map(Option::as_ref));
+        let (mut fence, mut posts) = (0, 0);
         for (id, _) in &self.stations[0].identity.in_force.epoch.fleet.link().fixed {
             let plan = plans[usize::from(*id)].filter(|it| it.transmit.iter().any(|&it| it > 0));
-            if let Some((plan, tap)) = plan.zip(self.tap.last_mut()) {
-                let heard = (
-                    *tap,
-                    shift_ns,
-                    block.index,
-                    id,
-                    &plan.transmit,
-                    &plan.speak,
-                    &plan.ranges,
-                );
-                *tap = BuildHasherDefault::<DefaultHasher>::new().hash_one(heard);
-            }
+            plan.inspect(|it| fence = digest((fence, id, &it.transmit, &it.speak, &it.ranges)));
         }
-        for reception in self.medium.resolve(run, block.first_slot, &plans).iter() {
+        let receptions = self.medium.resolve(run, block.first_slot, &plans);
+        for it in receptions.iter().filter(|it| !it.posts.is_empty()) {
+            posts = digest((posts, it.slot, it.posts));
+        }
+        self.tap.extend(((fence, posts) != (0, 0)).then_some(Sound {
+            run,
+            shift_ns,
+            block: (block.index, block.kind),
+            fence,
+            posts,
+        }));
+        for reception in receptions.iter() {
             let (slot, mut frame) = (reception.slot, vec![0; block.frame_len]);
             let opens = |&id: &StationId| self.stations[usize::from(id)].host.node.opens(slot);
             // On a fence only a beacon is for the couriers.
@@ -181,10 +199,11 @@ impl World {
             }
             let speaker = &mut self.stations[usize::from(reception.speaker)];
             speaker.changes.frame(&speaker.host.node, slot, &mut frame);
+            let frame = Frame::new(frame);
             for &id in reception.listeners {
                 let it = &mut self.stations[usize::from(id)];
                 if it.epoch().shift_ns != shift_ns || it.host.node.time().is_none() {
-                    if it.changes.overhear(&frame) {
+                    if it.changes.overhear(frame.bytes()) {
                         *self
                             .coverage
                             .entry("beacons that a search found")
@@ -193,9 +212,9 @@ impl World {
                     continue;
                 }
                 if !it.changes.is_shut_out(run) {
-                    it.host.node.hear(slot, &frame);
+                    it.host.node.receive(slot, &frame);
                 }
-                it.changes.hear(&it.host.node, slot, &frame);
+                it.changes.hear(&it.host.node, slot, frame.bytes());
             }
         }
         for id in (0..self.stations.len()).filter(|_| has_beacon) {
@@ -306,6 +325,10 @@ impl World {
             ));
         }
     }
+}
+
+fn digest(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 /// An epoch's number, and its place among all that were signed.

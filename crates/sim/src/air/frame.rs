@@ -9,7 +9,7 @@ use quiet_mesh_core::{Received, Shared};
 type Attempt = ([u8; 16], Option<u64>);
 
 /// One transmission, which all its hearers hold.
-pub(crate) struct Frame {
+pub struct Frame {
     bytes: Vec<u8>,
     /// It opens in one way at most.
     opened: OnceLock<(Attempt, Vec<u8>)>,
@@ -19,6 +19,7 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    /// One that nobody has opened yet.
     pub fn new(bytes: Vec<u8>) -> Self {
         let (opened, failed, parsed) = Default::default();
         Frame {

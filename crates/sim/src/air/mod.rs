@@ -13,6 +13,7 @@ mod sinr;
 mod strengths;
 mod tap;
 
+pub use frame::Frame;
 pub use medium::Medium;
 pub use quiet_mesh_core::RadioUse;
 pub use receptions::{Reception, Receptions};

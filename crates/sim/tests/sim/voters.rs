@@ -1,7 +1,8 @@
 //! The disks of a fence's voters.
 
 use quiet_mesh_core::chain::Disk::{Behind, Sound, Unmarked};
-use quiet_mesh_core::{MemoryStore, PhaseKind, Record, Stall, StationId};
+use quiet_mesh_core::layout::MarkRecord;
+use quiet_mesh_core::{MemoryStore, PhaseKind, Record, Run, Stall, StationId};
 use quiet_mesh_sim::{Disk, Power, Sim, WriteFault};
 
 use crate::fence::{canyon, play_until};
@@ -365,7 +366,10 @@ fn a_relay_s_disk_shows_no_tally_sum_coordinator_or_order() {
     for on in [ROVERS, 0] {
         let outline = |mut store: MemoryStore| {
             // The mark says since when no rover has entered, as the proposal's rows do.
-            (on == 0).then(|| store.0.remove(&Record::Mark));
+            let mark = store.0.get_mut(&Record::Mark).unwrap();
+            let mut record: MarkRecord = Record::Mark.decode(mark).unwrap();
+            record.mark.idle_from *= Run::from(on > 0);
+            *mark = Record::Mark.encode(&record);
             (store.0.remove(&Record::Replica).unwrap().len(), store)
         };
         let [twin, _] = stores(1, 8, "advance", on);

@@ -35,7 +35,7 @@ pub(super) struct Announcement {
 pub(super) struct Holding {
     /// 0 for none.
     pub tag: u16,
-    /// Whether it could not vote for that.
+    /// Whether it could not vote for that, or abstains.
     pub lacks_keys: bool,
     /// See [`Announcements::lags`]. It could not name the change that the others hold, so it leaves the proposal to them.
     pub lags: bool,

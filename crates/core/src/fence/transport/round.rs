@@ -103,7 +103,9 @@ impl Round {
     pub fn tag_announcement(&mut self, announcements: &Announcements) {
         if self.block.index <= self.timetable.last(Stage::RollCall) {
             let first = announcements.outgoing.first();
-            let lacks_keys = announcements.command.is_some_and(|it| !it.has_keys);
+            let lacks_keys = announcements
+                .command
+                .is_some_and(|it| !it.has_keys || it.abstains);
             self.player.tag_announcement(Holding {
                 tag: first.map_or(0, |it| tag_of(&it.bytes)),
                 lacks_keys,
