@@ -370,7 +370,7 @@ fn provision_fleet(out: &Path, period_s: u64, first_run: Run) -> Timing {
     let mut class = Class::new(STATIONS, 1, STATIONS - 1, STATIONS);
     (class.schedule, class.period_s) = (ScheduleKind::Apertures, period_s);
     let mut roster = Roster::new(class, &[Role::Rover; STATIONS], vec!["census".into()]);
-    (roster.origin, roster.first_run) = (Some(ORIGIN), first_run);
+    (roster.origin, roster.not_before) = (Some(ORIGIN), first_run);
     let point = |y_m| GroundPoint {
         place: Place { x_m: 0.0, y_m },
         width_m: 100.0,

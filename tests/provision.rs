@@ -389,7 +389,7 @@ fn a_theft_among_800_travels_in_one_run_after_a_hundred_others() {
     for id in [rovers[100], rovers[103], 940] {
         let (mut changes, mut next) = (RosterChanges::default(), parent.roster.clone());
         [&mut changes.retire, &mut changes.replace][usize::from(id >= 800)].push(id);
-        next.first_run += 1;
+        next.not_before += 1;
         let next = parent.followed_by(next, &changes, &catalog).unwrap();
         let whole = trial_announcement(&parent, &next, None, &changes).unwrap();
         let travels = parent.abridged(&whole).len();

@@ -271,7 +271,7 @@ impl Fleet {
             ..Default::default()
         };
         let mut roster = roster_of(&self.scenario()).unwrap();
-        roster.first_run = first_run;
+        roster.not_before = first_run;
         let roster = roster.after(&last.roster, &changes).unwrap();
         let (site, secret) = (last.site().unwrap(), Secret::Insecure { seed: 2 });
         let out = self.dir().join("next");

@@ -114,7 +114,7 @@ fn a_station_that_knows_that_it_has_missed_a_ground_is_silent_until_it_has_it() 
     let missed = OperatorFolder::open(&fleet.dir().join("missed")).unwrap();
     let changes = RosterChanges::default();
     let (mut later, site) = (missed.roster.clone(), missed.site().unwrap());
-    later.first_run = 2;
+    later.not_before = 2;
     let (later, out) = (
         later.after(&missed.roster, &changes).unwrap(),
         fleet.dir().join("later"),

@@ -196,7 +196,7 @@ fn a_station_that_stops_as_it_takes_a_change_s_rival_never_holds_both() {
     });
     let line = "rekey fleet/station-0 --from rival";
     interrupt_everywhere(&model, line, |fleet| {
-        let first_runs = || Vec::from_iter(fleet.held().iter().map(|it| it.first_run));
+        let first_runs = || Vec::from_iter(fleet.held().iter().map(|it| it.not_before));
         assert!(
             matches!(first_runs()[..], [0] | [0, 60 | 9]),
             "{:?}",

@@ -87,7 +87,7 @@ fn a_move_that_is_killed_in_its_wait_keeps_the_old_ground_at_its_repeat() {
     wait_until(|| fleet.dir.read("log").contains("is due with"));
     fleet.refuses(&format!("fleet stolen fleet 0 {VIA}"), "--via another");
     drop(command);
-    fleet.play(0..=fleet.roster("fleet/epoch-1").first_run);
+    fleet.play(0..=fleet.roster("fleet/epoch-1").not_before);
     fleet.await_epoch(0, 1);
     assert_eq!(fleet.change(line)["epoch"], 1);
 }

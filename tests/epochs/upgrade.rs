@@ -83,8 +83,8 @@ fn decoys_become_relays_under_their_ids_and_the_fleet_counts_again() {
     fleet.give(stations, "next");
     fleet.play_through(1);
     fleet.await_all_in(next.epoch);
-    fleet.play(next.first_run..=next.first_run + 3);
-    assert_eq!(fleet.result(1, next.first_run + 3)["sum"], 105);
+    fleet.play(next.not_before..=next.not_before + 3);
+    assert_eq!(fleet.result(1, next.not_before + 3)["sum"], 105);
 }
 
 /// That release noted nothing of an epoch 1, so the folder is the same whether or not it made one.

@@ -131,7 +131,7 @@ impl Story {
         let ancestors = Ancestors::default().and(serial(0));
         Successor {
             serial: serial(epoch),
-            first_run: 0,
+            not_before: 0,
             last_run: None,
             ancestors: if epoch == SECOND {
                 ancestors.and(serial(FIRST))

@@ -32,7 +32,7 @@ pub(crate) fn known(folder: &Path, roster: Option<&Roster>) -> Option<Run> {
             .parse()
             .ok()
     };
-    (roster.filter(|it| it.epoch == 0).map(|it| it.first_run)).or_else(noted)
+    (roster.filter(|it| it.epoch == 0).map(|it| it.not_before)).or_else(noted)
 }
 
 /// Notes any `run` in a folder that is new, and is yet to be synced.

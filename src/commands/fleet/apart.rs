@@ -63,7 +63,7 @@ pub(super) fn sign_theft(
     crew.extend((spares.iter()).map(|it| format!("Move {} to new hardware.", it.display())));
     match target.json {
         true => print(json!({
-            "epoch": epoch, "first_run": outcome.roster.first_run, "stage": outcome.stage, "repeat": outcome.is_repeat,
+            "epoch": epoch, "first_run": outcome.roster.not_before, "stage": outcome.stage, "repeat": outcome.is_repeat,
             "out": out.to_string_lossy(), "changes": outcome.request.changes, "crew": crew,
             "folders": Vec::from_iter(spares.iter().map(|it| it.to_string_lossy())),
         })),
@@ -117,7 +117,7 @@ fn sign(
     };
     // With no sight of the clock, it is due at once. It still begins only with the run that commits it.
     let mut wanted = parent.roster.clone();
-    wanted.first_run += u64::from(wanted.rest.max(1));
+    wanted.not_before += u64::from(wanted.rest.max(1));
     let mut roster = parent.followed_by(wanted, &changes, catalog)?;
     roster.is_theft = true;
     let mut site = parent.site.clone();

@@ -76,7 +76,7 @@ impl Draft {
         }
         let mut roster = edit.roster(via.next_run()? + 1, via)?;
         roster.is_theft = matches!(change, Change::Stolen { .. });
-        roster.schedule(roster.first_run, 0, &parent.roster);
+        roster.schedule(roster.not_before, 0, &parent.roster);
         via.check_stays_in(&roster)?;
         check_fence_outlives_survey(&roster, via)?;
         if matches!(change, Change::Apply { .. }) {

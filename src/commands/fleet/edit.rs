@@ -117,7 +117,7 @@ impl Edit {
     /// The child of the epoch in force that begins with `first_run`.
     pub fn roster(&self, first_run: Run, via: &Via) -> Result<Roster> {
         let mut wanted = self.wanted.clone();
-        wanted.first_run = first_run;
+        wanted.not_before = first_run;
         via.parent.followed_by(wanted, &self.changes, via.catalog)
     }
 

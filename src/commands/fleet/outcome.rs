@@ -85,7 +85,9 @@ impl Outcome {
     pub fn report(&self, change: &Change, via: &Via) -> Result<()> {
         let (
             Roster {
-                epoch, first_run, ..
+                epoch,
+                not_before: first_run,
+                ..
             },
             request,
         ) = (&self.roster, &self.request);

@@ -110,7 +110,7 @@ impl Provision {
         warnings.drain(..).for_each(|it| eprintln!("warning: {it}"));
         let mut site = site_of(&scenario, parent.as_ref().and_then(|it| it.site.as_ref()))?;
         let mut roster = roster_of(&scenario)?;
-        roster.first_run = self.first_run.unwrap_or(0);
+        roster.not_before = self.first_run.unwrap_or(0);
         warnings.extend(check_is_fenced(
             &roster,
             last,
@@ -145,7 +145,7 @@ impl Provision {
                 }
             })?;
             if self.over_the_air {
-                roster.schedule(roster.first_run, 0, last);
+                roster.schedule(roster.not_before, 0, last);
             }
             difference = EpochDifference::between(last, &roster)?;
             if site != parent.site || roster.origin != last.origin || roster.fence != last.fence {
@@ -262,9 +262,9 @@ impl Provision {
         // An epoch by hand takes the place of one that waits, so it can bring that forward.
         let has_begun = status.as_ref().is_some_and(|it| it.epoch == last.epoch);
         ensure!(
-            self.first_run > Some(last.first_run) || !self.over_the_air && !has_begun,
+            self.first_run > Some(last.not_before) || !self.over_the_air && !has_begun,
             "the first run must come after run {}, with which epoch {} begins",
-            last.first_run,
+            last.not_before,
             last.epoch
         );
         let ids =
@@ -295,7 +295,7 @@ impl Provision {
         difference: &EpochDifference,
         lines: &[String],
     ) -> Result<()> {
-        let (epoch, first_run) = (roster.epoch, roster.first_run);
+        let (epoch, first_run) = (roster.epoch, roster.not_before);
         let (rovers, quorum) = (fleet.rovers(), fleet.quorum());
         let (relays, retired) = (roster.relays.len(), roster.retired.len());
         if self.json {
@@ -314,7 +314,7 @@ impl Provision {
 
     fn next_steps(&self, last: &Roster, roster: &Roster) -> Vec<String> {
         let new_hardware = self.over_the_air.then(|| roster.new_hardware());
-        let (out, run) = (self.out.display(), roster.first_run);
+        let (out, run) = (self.out.display(), roster.not_before);
         let mut steps = vec![match new_hardware {
             None if roster.epoch == 0 => format!("Move each {out}/station-ID to its station."),
             None => format!(
@@ -335,7 +335,7 @@ impl Provision {
                 steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} must listen between runs. If its radio cannot, give it that command too, with --catch-up."));
             }
         }
-        if roster.epoch > 0 && run <= last.first_run {
+        if roster.epoch > 0 && run <= last.not_before {
             steps.push(format!(
                 "This takes the place of epoch {}, and brings all its changes forward, any new season too.",
                 last.epoch

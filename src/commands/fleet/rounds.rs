@@ -68,15 +68,15 @@ pub(super) fn check_none_is_left_out(
         .max(via.status.last_run);
     let has_lost = |round: &Roster| {
         via.footing == Footing::Settled
-            && (via.status.last_commit).is_some_and(|it| it.run >= round.first_run)
+            && (via.status.last_commit).is_some_and(|it| it.run >= round.not_before)
     };
     let mut rounds = open_rounds(parent, folders)?;
-    rounds.retain(|it| started >= Some(it.0.first_run) && !has_lost(&it.0));
+    rounds.retain(|it| started >= Some(it.0.not_before) && !has_lost(&it.0));
     if let Some((round, trace)) = rounds.iter().max_by_key(|it| it.0.serial()) {
         bail!(
             "epoch {} has gone by hand since run {}, and may have had a quorum: say --after its folder, or --via a station that has begun it. If no station has it, erase {}",
             round.epoch,
-            round.first_run,
+            round.not_before,
             trace.display()
         );
     }
@@ -94,7 +94,7 @@ pub(super) fn check_no_round_waits(
     let Some((round, _)) = rounds.iter().max_by_key(|it| it.0.serial()) else {
         return Ok(());
     };
-    let (epoch, first_run) = (round.epoch, round.first_run);
+    let (epoch, first_run) = (round.epoch, round.not_before);
     let traces = Vec::from_iter(rounds.iter().map(|it| &it.1));
     let is_late = via.status.last_commit.is_some_and(|it| it.run >= first_run);
     if is_late && via.footing == Footing::Settled && matches!(change, Change::Stolen { .. }) {

@@ -130,7 +130,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
     let every_s = roster.period_s() * via.runs(1);
     if target.json {
         let under_way = pending.map(|(it, changes)| {
-            json!({ "epoch": it.epoch, "first_run": it.first_run, "changes": changes, "lacking": lacking })
+            json!({ "epoch": it.epoch, "first_run": it.not_before, "changes": changes, "lacking": lacking })
         });
         print(json!({
             "epoch": roster.epoch, "season": status.season, "every_s": every_s,
@@ -177,7 +177,7 @@ pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<ExitCode> {
         Some((next, difference)) => {
             lines.push(format!(
                 "under way: epoch {}, due with run {}",
-                next.epoch, next.first_run
+                next.epoch, next.not_before
             ));
             lines.extend(
                 difference

@@ -176,7 +176,7 @@ impl<'a> Look<'a, '_> {
         let mut draft = self.draft(&BTreeSet::from_iter(self.stolen_id()?))?;
         draft.edit.crew.push(format!(
             "It would wait for epoch {}, which is due with run {}, and whose changes are left out of this.",
-            pending.epoch, pending.first_run
+            pending.epoch, pending.not_before
         ));
         Ok(draft)
     }
@@ -213,7 +213,9 @@ impl<'a> Look<'a, '_> {
             return Ok(None);
         }
         let Roster {
-            epoch, first_run, ..
+            epoch,
+            not_before: first_run,
+            ..
         } = pending;
         let is_own =
             |it: &OperatorFolder| via.holds(&it.roster) && Request::of(it.path()).is_some();
@@ -246,7 +248,7 @@ fn can_beat(rival: &Roster, theft: &Roster, via: &Via, folders: &OperatorFolders
     let has_stayed_away = via.is_passed_over && via.holds(rival);
     let has_lapsed = via.is_too_late_for(rival) && !via.holds(rival);
     let is_gone = has_lapsed || made.is_some_and(|it| has_never_left(it, via));
-    rival.first_run <= theft.first_run && !is_gone && !has_stayed_away
+    rival.not_before <= theft.not_before && !is_gone && !has_stayed_away
 }
 
 /// Whether any rival that the station held, or that a command has made in these folders, still can.

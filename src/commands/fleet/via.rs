@@ -144,7 +144,7 @@ impl<'a> Via<'a> {
         let started = self.status.clock.and_then(|it| it.run);
         let last_run = match later.is_forced {
             true if self.may_sign() && !self.is_held_up() => return true,
-            true => Some(later.first_run + self.runs(RUNS_OF_GRACE)),
+            true => Some(later.not_before + self.runs(RUNS_OF_GRACE)),
             false => later.as_successor().last_run,
         };
         last_run.is_some() && started >= last_run && later.has_operator_key_of(&self.parent.roster)
@@ -187,7 +187,7 @@ impl<'a> Via<'a> {
         let (parent, next) = (&self.parent.roster, self.next_run()?);
         let is_ahead = self.is_early() && parent.fence.is_some();
         let now = is_ahead.then(|| next_run_of(&self.folder)).flatten();
-        Ok((now.unwrap_or(next) + runs).max(parent.first_run + self.runs(1)))
+        Ok((now.unwrap_or(next) + runs).max(parent.not_before + self.runs(1)))
     }
 
     /// Whether the station has left the epoch in which it was read.
@@ -249,7 +249,7 @@ impl<'a> Via<'a> {
     pub fn next_run(&self) -> Result<Run> {
         let next =
             next_run_of(&self.folder).context("that station lacks the time: give --via another")?;
-        Ok(next.max(self.parent.roster.first_run))
+        Ok(next.max(self.parent.roster.not_before))
     }
 
     /// The numbers that pass while the fleet plays so many runs.
@@ -272,7 +272,7 @@ fn footing(
     let ended = (clock.run).and_then(|it| it.checked_sub(is_under_way.into()));
     let rest = Run::from(roster.rest.max(1));
     let played = ended.map(|it| it - it % rest);
-    let Some(run) = played.filter(|&it| roster.epoch > 0 || it >= roster.first_run) else {
+    let Some(run) = played.filter(|&it| roster.epoch > 0 || it >= roster.not_before) else {
         return Some(match roster.epoch {
             0 => Footing::Settled,
             _ => Footing::Stalled,
@@ -281,7 +281,7 @@ fn footing(
     if let Some(last) = status.last_commit {
         let has_named_it = last.begins().is_some_and(|it| it.serial == roster.serial());
         // A shorter rest counts numbers as runs that the fleet has rested in.
-        let is_latest = last.run >= run || has_named_it && run < roster.first_run;
+        let is_latest = last.run >= run || has_named_it && run < roster.not_before;
         if is_latest {
             return Some(match has_named_it || last.epoch == roster.epoch {
                 true => Footing::Settled,

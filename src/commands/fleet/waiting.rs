@@ -93,7 +93,9 @@ pub(super) fn await_turn(
 ) -> Result<bool> {
     let (may_pass, mut is_passed_over) = (is_theft && !via.is_passed_over, false);
     let Roster {
-        epoch, first_run, ..
+        epoch,
+        not_before: first_run,
+        ..
     } = *other;
     let under_way = format!("epoch {epoch} is under way, and is due with run {first_run}");
     ensure!(
@@ -124,7 +126,7 @@ pub(super) fn await_turn(
 pub(super) fn await_commit(via: &Via, change: &Change, own: &Roster) -> Result<bool> {
     let (mut held, mut read_at, mut has_won) = (Vec::new(), None, false);
     let rest = via.runs(1).max(own.rest.into());
-    let until = own.first_run.max(via.next_run()?) + RUNS_AWAITED * rest;
+    let until = own.not_before.max(via.next_run()?) + RUNS_AWAITED * rest;
     let why = format!("no run has committed in epoch {} yet", own.epoch);
     watch(via, change.target(), &why, |status| {
         let now = (

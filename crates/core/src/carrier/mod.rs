@@ -21,7 +21,7 @@ use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, Sta
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Command {
     pub serial: crate::Serial,
-    pub first_run: Run,
+    pub not_before: Run,
     /// See [`Successor::last_run`](crate::change::Successor::last_run).
     pub last_run: Option<Run>,
     /// See [`Successor::deferred_through`](crate::change::Successor::deferred_through).
@@ -47,7 +47,7 @@ impl Command {
             ends_fence: self.ends_fence,
             is_deferred: false,
         };
-        let is_due = self.first_run <= run + fleet.rest();
+        let is_due = self.not_before <= run + fleet.rest();
         (is_due && (is_in_time || may_be_deferred)).then_some(Candidate {
             named,
             is_in_time,

@@ -249,7 +249,7 @@ impl Changeover {
                 .decided()
                 .map(|it| it.run)
                 .filter(|&it| Some(it) == run);
-            let stays = deciding.filter(|&it| epoch.first_run <= it);
+            let stays = deciding.filter(|&it| epoch.not_before <= it);
             self.commit();
             self.stays_through = self.stays_through.max(stays);
         }
@@ -293,7 +293,7 @@ impl Changeover {
             ends_fence,
             abstains: self.abstains(pending, node),
             serial: epoch.serial,
-            first_run: epoch.first_run,
+            not_before: epoch.not_before,
             last_run: epoch.last_run,
             deferred_through: deferred_through.filter(|_| !has_lapsed),
             // No relay could vote in such an epoch, so none needs its keys.
@@ -389,12 +389,12 @@ impl Changeover {
 
     /// Whether the station is to change over, so as to play `run` in the pending epoch.
     pub fn is_due(&self, run: Run) -> bool {
-        (self.next()).is_some_and(|it| it.has_keys && it.epoch.first_run <= run)
+        (self.next()).is_some_and(|it| it.has_keys && it.epoch.not_before <= run)
     }
 
     /// Whether the fleet plays `run` in an epoch that the station has no keys for.
     pub fn is_shut_out(&self, run: Run) -> bool {
-        (self.next()).is_some_and(|it| !it.has_keys && it.epoch.first_run <= run)
+        (self.next()).is_some_and(|it| !it.has_keys && it.epoch.not_before <= run)
     }
 
     /// Rovers decide whether and when lost disks are recovered, and posts hear a change begin. So a voter that has
@@ -410,7 +410,7 @@ impl Changeover {
         let is_open = *standing == Standing::Offered && self.holdings.named != Some(epoch.serial);
         let signed_by = || {
             let allowance = Allowance::of(&self.fleet, self.blob.len() as u16 - 1);
-            epoch.first_run.saturating_sub(allowance.runs)
+            epoch.not_before.saturating_sub(allowance.runs)
         };
         let recovery = node.last_recovery().filter(|_| is_open && !epoch.is_theft);
         recovery.is_some_and(|it| {

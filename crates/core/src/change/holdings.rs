@@ -13,7 +13,7 @@ pub struct Successor {
     /// Its name.
     pub serial: Serial,
     /// It begins no sooner.
-    pub first_run: Run,
+    pub not_before: Run,
     /// No proposal after this run is the first to name it, so it lapses if none has by then. A theft never does.
     pub last_run: Option<Run>,
     /// The epochs that it descends from.
@@ -99,8 +99,8 @@ impl Successor {
         let may_lapse = !trailer.is_theft && !trailer.is_forced;
         Successor {
             serial: serial_of(charter.epoch, charter.issued_ms),
-            first_run: charter.first_run,
-            last_run: (trailer.last_run).or(may_lapse.then_some(charter.first_run + grace)),
+            not_before: charter.not_before,
+            last_run: (trailer.last_run).or(may_lapse.then_some(charter.not_before + grace)),
             ancestors: trailer.ancestors.clone(),
             is_theft: trailer.is_theft,
             is_forced: trailer.is_forced,

@@ -16,7 +16,8 @@ use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, StationId};
 pub struct Charter {
     pub epoch: u32,
     pub issued_ms: u64,
-    pub first_run: Run,
+    #[serde(rename = "first_run")]
+    pub not_before: Run,
     pub shift_ns: i64,
     pub offset_ns: i64,
     pub season: u32,
@@ -46,7 +47,7 @@ impl Charter {
             |(role, it): &(Role, Membership)| (*role == Role::Rover).then(|| it.clone());
         Epoch {
             number: self.epoch,
-            start: Start::new(self.first_run, self.shift_ns - self.offset_ns, period_ns),
+            start: Start::new(self.not_before, self.shift_ns - self.offset_ns, period_ns),
             season: self.season,
             floor: self.floor,
             rovers: self.ids().map(membership).collect(),

@@ -167,7 +167,7 @@ impl Operator {
         let charter = Charter {
             epoch: number,
             issued_ms,
-            first_run,
+            not_before: first_run,
             shift_ns,
             offset_ns: shift_ns,
             floor,
@@ -234,7 +234,7 @@ fn charter(fleet: &Fleet, roles: &[Role], memberships: &[Membership]) -> Charter
     Charter {
         epoch: 0,
         issued_ms: 0,
-        first_run: 0,
+        not_before: 0,
         shift_ns: 0,
         offset_ns: 0,
         season: 0,

@@ -232,7 +232,7 @@ impl Station {
             .expect("it is saved before it is held");
         let slot = self.epoch().fleet.timing().slots_per_run;
         let deadline = Time::At {
-            run: pending.epoch.first_run - 1,
+            run: pending.epoch.not_before - 1,
             slot,
         };
         self.host.call(|node, _| node.end_epoch(deadline));

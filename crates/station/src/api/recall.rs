@@ -49,7 +49,7 @@ fn recall_fence(shared: &Shared, outcome: &Outcome) -> Option<()> {
     let mut state = shared.lock();
     // An earlier epoch may have had another fence.
     let layout =
-        (state.identity.fleet.fence()).filter(|_| outcome.run >= state.identity.first_run());
+        (state.identity.fleet.fence()).filter(|_| outcome.run >= state.identity.not_before());
     state.fence = Some(FenceNews::after(
         state.fence.as_ref(),
         outcome.run,

@@ -102,7 +102,7 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
     NextEpoch {
         epoch: roster.epoch,
-        first_run: roster.first_run,
+        first_run: roster.not_before,
         lacking: courier.map(|courier| {
             (staying().filter(|&id| courier.has_answered(id) == Some(false))).collect()
         }),
@@ -116,9 +116,9 @@ fn next_run(state: &State, run: Run) -> NextRun {
     let next = state
         .pending
         .as_ref()
-        .filter(|next| next.first_run() <= run);
+        .filter(|next| next.not_before() <= run);
     let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
-    let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();
+    let is_in_pace = |timed| keeps_pace && timed >= state.identity.not_before();
     let starts_at = (state.run_start).filter(|it| it.is_timed && is_in_pace(it.run));
     let starts_at = starts_at.and_then(|start| {
         let periods = run.checked_sub(start.run)?.try_into().ok()?;

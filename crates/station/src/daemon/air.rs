@@ -437,7 +437,7 @@ impl Host for Air<'_> {
     }
 
     fn began(&self) -> Option<(Run, Duration)> {
-        let start = (*self.shared.run_start()).filter(|it| it.run >= self.tuned.first_run())?;
+        let start = (*self.shared.run_start()).filter(|it| it.run >= self.tuned.not_before())?;
         Some((start.run, start.age()?))
     }
 
@@ -464,7 +464,7 @@ impl Host for Air<'_> {
         let joined = own.card.roster.joined.get(&own.id());
         Hardware {
             joined: joined.copied().unwrap_or(0),
-            first_run: joined.map_or(0, |_| own.first_run()),
+            first_run: joined.map_or(0, |_| own.not_before()),
             shut_out_from: gate.shut_out_from,
             epoch: own.fleet.epoch(),
         }
@@ -494,7 +494,7 @@ impl Host for Air<'_> {
         // Between two epochs it needs all that time, to open the radio anew and give it plans.
         let run = self.reading.and_then(|it| it.0.run());
         let is_changing_over = |gate: &Gate| {
-            run.is_some_and(|it| it < gate.identity().first_run())
+            run.is_some_and(|it| it < gate.identity().not_before())
                 || gate
                     .next_epoch()
                     .is_some_and(|it| gate.identity().has_reached(run, it))

@@ -54,7 +54,7 @@ impl Disk {
             Ok(None) | Err(_) => return Ok(()),
         };
         let may_wait = shared.update(|it| {
-            let is_due = it.last_run >= roster.first_run.checked_sub(1);
+            let is_due = it.last_run >= roster.not_before.checked_sub(1);
             source == Source::Beacon && is_due && it.let_epoch_files_wait()
         });
         let arrival = Arrival {

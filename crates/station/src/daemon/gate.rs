@@ -108,7 +108,7 @@ impl Gate {
             });
             self.clock = self.clock.succeed(calendar(epoch), latest, next.run());
             // One that was left out until this epoch is so no longer.
-            (self.shut_out_from).take_if(|&mut first| first <= epoch.first_run());
+            (self.shut_out_from).take_if(|&mut first| first <= epoch.not_before());
             (self.draws, self.bad_reading, self.bad_fix) = (next, None, None);
         }
     }
@@ -165,14 +165,14 @@ impl Gate {
         let is_next = !Arc::ptr_eq(&draws.identity, &current);
         self.bad_fix = draws.fault_of(fix);
         // New hardware that waits for its first run may hear that the fleet has gone further.
-        let is_early = run < draws.identity.first_run();
+        let is_early = run < draws.identity.not_before();
         // In a rest a carrier has a plan only to hear whether a later epoch has ended that.
         let plays = draws.identity.card.roster.lost_cover().is_none()
             && (draws.identity.fleet.plays(run)
                 || carrier.is_some() && layout.kind == PhaseKind::Beacon)
             && (!is_early || layout.kind == PhaseKind::Beacon);
         let is_shut_out = (self.shut_out_from)
-            .filter(|&first| !is_next || first > draws.identity.first_run())
+            .filter(|&first| !is_next || first > draws.identity.not_before())
             .is_some_and(|first| run >= first);
         plays.then(
             || match is_shut_out || is_early || self.only_listens && !is_next {
@@ -201,7 +201,7 @@ impl Gate {
         let Some(now) = self.clock.now() else {
             return self.bad_reading.map(Silence::Clock);
         };
-        let early = Silence::Early(self.identity().fleet.epoch(), self.identity().first_run());
+        let early = Silence::Early(self.identity().fleet.epoch(), self.identity().not_before());
         let early = (now < self.identity().begins()).then_some(early);
         early.or(self.bad_fix)
     }

@@ -381,7 +381,7 @@ fn boot_node(
         .pending
         .is_some_and(|it| it.standing == Standing::Committed);
     let has_written = |next: &Identity| match &node {
-        Ok(node) => is_confirmed && node.saved_at().and_then(Time::run) >= Some(next.first_run()),
+        Ok(node) => is_confirmed && node.saved_at().and_then(Time::run) >= Some(next.not_before()),
         Err(error) => matches!(error, StoreError::Foreign(_)),
     };
     if let Some(next) = outlook.identity.filter(has_written) {

@@ -24,7 +24,7 @@ impl State {
         let mut epochs = self.former_epochs().to_vec();
         epochs.push(self.identity.clone());
         let sure_run = self.proven_run();
-        let first_run = epochs[0].run_at_start_of(next).min(next.first_run());
+        let first_run = epochs[0].run_at_start_of(next).min(next.not_before());
         (sure_run + 1 < first_run).then_some(Former { epochs, sure_run })
     }
 

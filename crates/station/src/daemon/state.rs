@@ -230,7 +230,7 @@ impl State {
         state.note_rival_runs();
         // A crash may have left an old copy of the keys, or an ended epoch.
         state.chores.keys = true;
-        let has_moved_on = state.keys_from >= state.identity.first_run();
+        let has_moved_on = state.keys_from >= state.identity.not_before();
         state.prove(if has_moved_on {
             state.keys_from
         } else {
@@ -458,7 +458,7 @@ impl State {
 
     fn note_rival_runs(&mut self) {
         if let Some(last) = self.node.run_beside_forced_vote() {
-            self.rival_runs = Some(self.identity.first_run()..=last);
+            self.rival_runs = Some(self.identity.not_before()..=last);
         }
     }
 
@@ -475,7 +475,7 @@ impl State {
 
     /// Gives up any former epoch, if the clock is sure to have reached its last run.
     fn prove(&mut self, sure_run: Run) {
-        let has_ended = sure_run + 1 >= self.identity.first_run();
+        let has_ended = sure_run + 1 >= self.identity.not_before();
         self.chores.keys |= self.former.take_if(|_| has_ended).is_some();
     }
 

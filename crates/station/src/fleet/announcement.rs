@@ -107,7 +107,7 @@ impl Roster {
         Charter {
             epoch: self.epoch,
             issued_ms: self.issued_ms,
-            first_run: self.first_run,
+            not_before: self.not_before,
             shift_ns: self.shift_ns,
             offset_ns: self.offset_ns,
             season: self.season,
@@ -148,7 +148,7 @@ impl Roster {
         Roster {
             epoch: it.epoch,
             issued_ms: it.issued_ms,
-            first_run: it.first_run,
+            not_before: it.not_before,
             shift_ns: it.shift_ns,
             offset_ns: it.offset_ns,
             season: it.season,
@@ -217,7 +217,7 @@ mod tests {
     fn a_change_of_the_bytes_needs_a_new_layout() {
         let roles = [Role::Rover, Role::Retired, Role::Rover, Role::Relay];
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
-        (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
+        (roster.epoch, roster.not_before, roster.class.input_bits) = (5, 6, 7);
         let bytes = OperatorKey([3; 32].into()).announce(
             &roster,
             &roster.terrain(None),

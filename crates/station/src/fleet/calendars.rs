@@ -27,7 +27,7 @@ impl Roster {
         }
         self.ledger.calendars = used.split_off(used.len().saturating_sub(CALENDARS_KEPT));
         self.offset_ns = parent.offset_ns + self.shift_ns - parent.shift_ns;
-        assert_eq!(self.start().ns, parent.start().ns_of(self.first_run));
+        assert_eq!(self.start().ns, parent.start().ns_of(self.not_before));
         Ok(())
     }
 

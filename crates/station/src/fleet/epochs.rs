@@ -226,7 +226,7 @@ impl<'a> Epochs<'a> {
     /// Erases the later epochs, before `new` is put in place, so that no crash leaves two rivals. One that is
     /// committed stays if it is of the same line, and the station plays the two in turn.
     fn make_way_for(&self, new: &Roster) -> io::Result<()> {
-        let is_before = |a: &Roster, b: &Roster| b.follows(a) && a.first_run < b.first_run;
+        let is_before = |a: &Roster, b: &Roster| b.follows(a) && a.not_before < b.not_before;
         for it in &self.refused {
             if it.standing == Standing::Offered || !is_before(new, &it.roster) {
                 let path = refused_path(self.folder, it.roster.serial(), it.standing);

@@ -38,7 +38,7 @@ pub struct Recovery<'a> {
 impl Identity {
     /// The time that its `keys` have reached, unless they still wait for its first run.
     fn time_of(&self, keys: &Keys) -> Option<i128> {
-        (keys.run() >= self.first_run()).then(|| self.card.roster.run_times().ns_of(keys.run()))
+        (keys.run() >= self.not_before()).then(|| self.card.roster.run_times().ns_of(keys.run()))
     }
 
     /// The time that its keys on the disk have reached.
@@ -93,7 +93,7 @@ impl Identity {
 }
 
 fn first_ns(roster: &Roster) -> i128 {
-    roster.run_times().ns_of(roster.first_run)
+    roster.run_times().ns_of(roster.not_before)
 }
 
 fn made_at(roster: &Roster) -> SystemTime {
@@ -124,14 +124,14 @@ impl Epochs<'_> {
             ensure!(
                 clock != RadioClock::Behind && !is_stuck,
                 "a wrong clock has made this station erase its keys beyond run {}: give it epoch {} with `rekey --catch-up`, with the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
-                roster.first_run,
+                roster.not_before,
                 roster.epoch
             );
         } else if clock == RadioClock::Behind && self.in_force.is_past(roster) {
             drop(self.in_force.date_keys_back(roster));
             bail!(
                 "this station's keys are beyond run {}, and its clock is behind them. If that clock is wrong, mend it and repeat this. If it is right, make another epoch now, and give the station that with `rekey --catch-up`",
-                roster.first_run
+                roster.not_before
             );
         }
         if roster.has_ratchet {
@@ -147,7 +147,7 @@ impl Epochs<'_> {
             );
             // That epoch keeps the ratchet for any that starts sooner than this one.
             if kin.is_entered() {
-                keys.advance_ratchet_to(times.ns_of(roster.first_run));
+                keys.advance_ratchet_to(times.ns_of(roster.not_before));
             }
         }
         let now_ns = self.in_force.time_of(&self.in_force.open_keys()?.1);

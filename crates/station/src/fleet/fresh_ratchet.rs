@@ -19,7 +19,7 @@ pub(super) fn content(
     announcement: &[u8],
 ) -> Zeroizing<Vec<u8>> {
     let mut ratchet = Ratchet::new(&operator.0);
-    ratchet.advance_to(roster.run_times().ns_of(roster.first_run));
+    ratchet.advance_to(roster.run_times().ns_of(roster.not_before));
     secret_bytes(&(blake3::hash(announcement).as_bytes(), ratchet))
 }
 

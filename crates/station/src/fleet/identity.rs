@@ -242,8 +242,8 @@ impl Identity {
         self.card.roster.serial()
     }
 
-    pub fn first_run(&self) -> Run {
-        self.card.roster.first_run
+    pub fn not_before(&self) -> Run {
+        self.card.roster.not_before
     }
 
     pub fn deadline(&self, run: Run) -> Time {
@@ -253,7 +253,7 @@ impl Identity {
 
     /// When the epoch begins: at the deadline before its first run.
     pub fn begins(&self) -> Time {
-        let before = self.first_run().checked_sub(1);
+        let before = self.not_before().checked_sub(1);
         before.map_or(Time::BeforeFirstRun, |run| self.deadline(run))
     }
 
@@ -261,7 +261,7 @@ impl Identity {
     pub fn run_at_start_of(&self, other: &Identity) -> Run {
         let run = self.fleet.link().start.run_at(&other.fleet.link().start);
         // A station that has missed a longer period of release 0.14.0 counts more runs than there were.
-        run.min(other.first_run())
+        run.min(other.not_before())
     }
 
     /// Whether `other` has begun, once the deadline of `last_run` has passed in this epoch's calendar.

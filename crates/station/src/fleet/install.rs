@@ -37,7 +37,7 @@ impl ShutOut {
     pub(super) fn of(roster: &Roster, reason: String) -> Self {
         ShutOut {
             epoch: roster.epoch,
-            first_run: roster.first_run,
+            first_run: roster.not_before,
             reason,
         }
     }
@@ -141,7 +141,7 @@ pub fn catch_up(
     let epochs = Epochs::lock(folder, catalog)?;
     let (in_force, new) = (&epochs.in_force, epochs.last().read_announcement(bytes)?.0);
     ensure!(
-        epochs.admit(&new, Source::Visit, None).is_err() || run_with_fleet < Some(new.first_run),
+        epochs.admit(&new, Source::Visit, None).is_err() || run_with_fleet < Some(new.not_before),
         "the other stations do not have this epoch in force: this one has just played a run with them in epoch {}. Give it without --catch-up",
         in_force.fleet.epoch()
     );
@@ -316,7 +316,7 @@ impl Installed {
     pub(super) fn of(roster: &Roster) -> Self {
         Installed {
             epoch: roster.epoch,
-            first_run: roster.first_run,
+            first_run: roster.not_before,
         }
     }
 }

@@ -35,7 +35,7 @@ impl Roster {
             true => RUNS_OF_GRACE * pace + 2 * runs,
             false => RUNS_OF_GRACE_FOR_A_REST * pace,
         };
-        self.first_run = first_run;
+        self.not_before = first_run;
         self.last_run = (!self.is_theft && !self.is_forced).then_some(first_run + grace);
         self.note_rest(parent);
     }
@@ -45,8 +45,8 @@ impl Roster {
         let [old, new] = [parent.rest, self.rest].map(|it| Run::from(it.max(1)));
         let mut numbering = Numbering::resting(&parent.rests());
         if old != new {
-            let latest = self.last_run.map_or(self.first_run, |it| it + old);
-            numbering.bound_change((old, new), self.first_run..=latest);
+            let latest = self.last_run.map_or(self.not_before, |it| it + old);
+            numbering.bound_change((old, new), self.not_before..=latest);
         }
         self.rests = numbering.rests;
     }

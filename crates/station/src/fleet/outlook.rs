@@ -96,7 +96,7 @@ fn left_behind(running: &Identity, next: &Identity) -> Option<ShutOut> {
         first_run: 0,
         reason: format!(
             "it waits for epoch {}, from run {}",
-            roster.epoch, roster.first_run
+            roster.epoch, roster.not_before
         ),
     })
 }

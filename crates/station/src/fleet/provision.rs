@@ -197,7 +197,7 @@ impl Draft {
             roster.ledger.set_roles(&roster.roles());
         }
         // A station follows the clock from the deadline before its first run, to take inputs.
-        let keys = Keys::new(&secret, roster.first_run.saturating_sub(1));
+        let keys = Keys::new(&secret, roster.not_before.saturating_sub(1));
         Ok(Draft {
             keys: if roster.fence.is_some() {
                 keys
@@ -241,7 +241,7 @@ impl Draft {
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
             self.roster.write_names(out)?;
-            let first = Some(self.roster.first_run).filter(|_| self.roster.epoch == 0);
+            let first = Some(self.roster.not_before).filter(|_| self.roster.epoch == 0);
             let began = parent.map_or(first, |it| it.began);
             first_run::note_in_new(out, began)?;
             let (readers, tree) = (self.roster.readers(), self.operator.tree(&self.roster));

@@ -34,7 +34,8 @@ pub struct Roster {
     /// The epoch, from 0. It is higher than its parent's. Only a rival may have the same.
     pub epoch: u32,
     /// The first run that this epoch may play. One that goes over the air also waits for a run to commit it.
-    pub first_run: Run,
+    #[serde(rename = "first_run")]
+    pub not_before: Run,
     /// See [`Successor::last_run`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_run: Option<Run>,
@@ -138,7 +139,7 @@ impl Roster {
             fleet_id: None,
             lineage: None,
             epoch: 0,
-            first_run: 0,
+            not_before: 0,
             last_run: None,
             salts: Salts::default(),
             class,
@@ -287,7 +288,7 @@ impl Roster {
 
     /// When the fleet has rested, as far as the operator could bound that. Up to 0.15.0 none was noted.
     pub(super) fn rests(&self) -> Vec<Rest> {
-        let (from, every) = (self.first_run, self.rest.into());
+        let (from, every) = (self.not_before, self.rest.into());
         match self.rests.is_empty() && every > 1 {
             true => vec![Rest { from, every }],
             false => self.rests.clone(),
@@ -318,7 +319,7 @@ impl Roster {
     /// The number and time of its first run.
     pub fn start(&self) -> Start {
         Start::new(
-            self.first_run,
+            self.not_before,
             self.shift_ns - self.offset_ns,
             self.class.period_ns(),
         )

@@ -275,7 +275,7 @@ impl Roster {
             "the scenario has {has} stations, but epoch {epoch} had {had}: keep every row, and retire those that are gone"
         );
         ensure!(
-            self.first_run > 0,
+            self.not_before > 0,
             "the first run must come after run 0, with which the fleet began"
         );
         if let Some(name) = (last.algorithms.iter()).find(|it| !self.algorithms.contains(it)) {

@@ -92,15 +92,15 @@ fn an_absurd_clock_does_not_end_an_epoch() {
 #[test]
 fn runs_past_32_bits_are_kept_apart() {
     let mut roster = rovers(3);
-    roster.first_run = u32::MAX.into();
+    roster.not_before = u32::MAX.into();
     let (site, script) = Script::start(&roster);
-    assert!(script.start_run(roster.first_run - 1).is_none());
-    script.start_run(roster.first_run).unwrap();
-    let _attached = script.start_run(roster.first_run + 2).unwrap();
-    assert_eq!(site.add(0, 1, "a"), roster.first_run + 3);
+    assert!(script.start_run(roster.not_before - 1).is_none());
+    script.start_run(roster.not_before).unwrap();
+    let _attached = script.start_run(roster.not_before + 2).unwrap();
+    assert_eq!(site.add(0, 1, "a"), roster.not_before + 3);
     let runs = site.client(0).runs(0).unwrap();
     let runs: Vec<Run> = runs.iter().map(|report| report.run).collect();
-    assert_eq!(runs, [roster.first_run, roster.first_run + 1]);
+    assert_eq!(runs, [roster.not_before, roster.not_before + 1]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub fn provision_next(
     let mut next = rovers(stations);
     next.class.save_ms = site.roster.class.save_ms;
     next.class.period_s = site.roster.class.period_s;
-    (next.first_run, next.algorithms) = (first_run, site.roster.algorithms.clone());
+    (next.not_before, next.algorithms) = (first_run, site.roster.algorithms.clone());
     let changes = RosterChanges {
         retire: retire.into(),
         without_old_quorum: 2 * retire.len() + 1 >= site.roster.class.stations,
@@ -51,7 +51,7 @@ pub fn announce(site: &mut Site, first_run: Run) {
 
 /// Gives every station an epoch that begins a season with `first_run`.
 pub fn announce_season(site: &Site, mut next: Roster, first_run: Run) {
-    (next.first_run, next.class.period_s) = (first_run, site.roster.class.period_s);
+    (next.not_before, next.class.period_s) = (first_run, site.roster.class.period_s);
     let changes = RosterChanges {
         new_season: true,
         ..Default::default()
@@ -245,7 +245,7 @@ fn an_epoch_that_does_not_follow_is_refused() {
     let named = |names: [&str; 3], first_run| {
         let mut roster = rovers(3);
         roster.names = names.map(|name| Some(name.to_owned())).into();
-        roster.first_run = first_run;
+        roster.not_before = first_run;
         roster
     };
     let refusal =
@@ -274,7 +274,7 @@ fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
     assert_eq!(site.census(0, 2), (3, 1));
 
     let mut next = rovers(4);
-    next.first_run = 3;
+    next.not_before = 3;
     let changes = RosterChanges {
         reinstate: vec![3],
         ..Default::default()

@@ -47,7 +47,7 @@ pub fn announcement(site: &Site, first_run: Run) -> Vec<u8> {
 fn announcement_of(site: &Site, first_run: Run, is_theft: bool) -> Vec<u8> {
     let (out, seed) = if is_theft { ("theft", 3) } else { ("next", 2) };
     let (mut next, changes, out) = (site.roster.clone(), Default::default(), site.path(out));
-    next.first_run = first_run;
+    next.not_before = first_run;
     let mut next = next.after(&site.roster, &changes).unwrap();
     next.is_theft = is_theft;
     let last = OperatorFolder::open(&site.path("fleet")).unwrap();

@@ -119,7 +119,7 @@ fn start_before_an_epoch(clock: Clock) -> Fenced {
     let it = start_fence(clock, Daemon::never_time_out);
     let (site, catalog) = (&it.0, catalog_of(&it.1));
     let mut next = site.roster.clone();
-    next.first_run = 1;
+    next.not_before = 1;
     let next = next.after(&site.roster, &Default::default()).unwrap();
     let out = site.provision_in("epoch-1", &next, 2).unwrap();
     for id in next.ids() {

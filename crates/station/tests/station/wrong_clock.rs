@@ -227,7 +227,7 @@ fn a_first_reading_that_is_a_few_runs_ahead_erases_no_key() {
 fn site_before_an_epoch(change: impl FnOnce(&mut Roster)) -> Site {
     let mut site = counted_site();
     let mut next = rovers(4);
-    next.first_run = 8;
+    next.not_before = 8;
     change(&mut next);
     site.roster = next.after(&site.roster, &Default::default()).unwrap();
     let out = site.provision_in("next", &site.roster, 2).unwrap();

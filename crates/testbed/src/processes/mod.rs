@@ -176,7 +176,7 @@ impl<'a> Processes<'a> {
         let (fleet, roster) = fleet_of(&folder, self.catalog).ok()?;
         let epoch = Arc::new(Epoch {
             fleet,
-            first_run: roster.first_run,
+            first_run: roster.not_before,
             algorithms: roster.algorithms,
             plain_fields: roster.plain_fields,
             joined: roster.joined,

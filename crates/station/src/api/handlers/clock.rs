@@ -62,7 +62,7 @@ impl Handlers {
         let state = self.shared.lock();
         // An epoch's first run may be a whole period of the last epoch away.
         let run = state.node.status().time.and_then(|it| it.run());
-        if state.clock_waits || run < Some(state.identity.first_run()) {
+        if state.clock_waits || run < Some(state.identity.not_before()) {
             self.run_seen.set(None);
             return None;
         }

@@ -80,7 +80,7 @@ impl Handlers {
         self.shared.update(|state| {
             let season = state.identity.fleet.season();
             let next = (state.pending.as_ref()).filter(|it| it.fleet.season() > season);
-            let mut input = (input.new_season_from(next.map(|it| it.first_run())))
+            let mut input = (input.new_season_from(next.map(|it| it.not_before())))
                 .shut_out_from(state.shut_out.as_ref().map(|it| it.first_run))
                 .await_proof(|field| state.is_field_unproven(field));
             // A change can come late, or never. It begins only after a run that has yet to end.
