@@ -1,7 +1,8 @@
 //! The sealed bundles of orders at the end of a proposal, or of an abort's report.
 //!
 //! Those of earlier runs stay in the room that would be padding, so they reach a shift that shares no run with
-//! their sender's. The oldest go first, so a withdrawal outlasts its order.
+//! their sender's. The oldest go first, so a withdrawal outlasts its order. Urgent ones have half the room to themselves, and
+//! so their withdrawals travel as urgent too.
 
 use alloc::vec::Vec;
 
@@ -33,6 +34,8 @@ pub(super) enum Role {
     Repeats(StationId),
     /// It is urgent, but from no member. So it is in no result, and is not kept.
     Heard,
+    /// It is carried, and has an urgent order or the withdrawal of one.
+    Urgent,
 }
 
 impl Enclosed {
@@ -54,6 +57,20 @@ impl Enclosed {
             }
             bytes.extend(postcard::to_allocvec(&it).expect("plain data"));
         }
+    }
+
+    /// Adds as many of the `earlier`, which are newest first, as fit in `len`. The latest urgent ones have half that room.
+    pub fn keep(bytes: &mut Vec<u8>, len: usize, earlier: impl Iterator<Item = Enclosed>) {
+        let mut earlier = Vec::from_iter(earlier);
+        let mut left = Some(len.saturating_sub(bytes.len()) / 2);
+        let urgent = earlier.extract_if(.., |it| {
+            if it.role == Role::Urgent {
+                left = left.and_then(|left| left.checked_sub(len_of(&Some(&*it))));
+            }
+            it.role == Role::Urgent && left.is_some()
+        });
+        Enclosed::append(bytes, len, urgent);
+        Enclosed::append(bytes, len, earlier.into_iter());
     }
 
     /// Those before any padding, oldest first.

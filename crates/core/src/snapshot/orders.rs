@@ -134,7 +134,7 @@ pub(crate) struct Bundle {
     /// addressees have entered its run. That travels only on a fence.
     #[serde(skip)]
     pub(super) carried: Vec<Run>,
-    /// Whether it has only urgent letters that no run has carried. `since` is then 0, or follows the last run that spread them.
+    /// Whether it has only urgent letters that no run has carried, and withdrawals of urgent ones. `since` is then 0, or follows the last run that spread them.
     #[serde(skip)]
     pub is_urgent: bool,
 }

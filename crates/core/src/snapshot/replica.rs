@@ -221,7 +221,7 @@ impl Replica {
             } else if bytes.len() <= room || !self.cut_more(&mut cut, draft.clone()) {
                 let more = self.urgent(&draft.snapshot, inputs).skip(cut.urgent);
                 Enclosed::append(&mut bytes, room, more);
-                Enclosed::append(&mut bytes, room, kept(&self.fleet, &cut.enclosures, &draft));
+                Enclosed::keep(&mut bytes, room, kept(&self.fleet, &cut.enclosures, &draft));
                 bytes.resize(bytes.len().max(len), 0);
                 return bytes;
             }
@@ -366,7 +366,7 @@ impl Replica {
             if row.is_some_and(|it| bytes.ends_with(&mark_of(it.1)))
                 && snapshot.rows.run(alias) == Some(run)
             {
-                enclosed.role = Role::Carried;
+                enclosed.role = Role::Urgent;
             }
             enclosed
         })
@@ -417,7 +417,7 @@ fn kept(
         let has_next =
             || (earlier.bundles.iter()).any(|next| next.role == it.role && next.run > it.run);
         let is_wanted = match it.role {
-            Role::Carried => true,
+            Role::Carried | Role::Urgent => true,
             Role::Repeats(_) => !is_replaced() && !has_next(),
             Role::Heard => false,
         };

@@ -121,7 +121,7 @@ impl RowCipher {
         (row, bundle)
     }
 
-    /// Each letter of an urgent `bundle` that goes with this `row`, so that none waits for another.
+    /// Each letter and note of an urgent `bundle` that goes with this `row`, so that none waits for another.
     pub fn seal_urgent(
         &self,
         id: StationId,
@@ -129,9 +129,15 @@ impl RowCipher {
         row: &[u8],
         bundle: &Bundle,
     ) -> Vec<Vec<u8>> {
-        Vec::from_iter(bundle.letters.iter().map(|it| {
+        let letters = bundle
+            .letters
+            .iter()
+            .map(|it| (vec![it.clone()], Vec::new()));
+        let notes = bundle.notes.iter().map(|&it| (Vec::new(), vec![it]));
+        Vec::from_iter(letters.chain(notes).map(|(letters, notes)| {
             let alone = Bundle {
-                letters: vec![it.clone()],
+                letters,
+                notes,
                 ..Bundle::default()
             };
             [

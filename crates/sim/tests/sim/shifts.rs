@@ -344,6 +344,33 @@ fn relays_keep_orders_for_a_shift_that_shares_no_run_and_no_rover() {
     assert_eq!(fate(&crew.sim, 0, "one"), delivered(carried, 0));
 }
 
+#[test]
+fn later_orders_push_out_neither_a_call_for_help_nor_the_withdrawal_of_one() {
+    let mut crew = Crew::new(12, 3_000.0, "census orders");
+    crew.work(0..11, 1);
+    for (key, to) in [("help", None), ("off", Some(11))] {
+        let order = Order {
+            is_urgent: true,
+            ..order(key, to, key.len())
+        };
+        crew.sim.order(0, order).unwrap();
+    }
+    crew.work(0..11, 4);
+    crew.sim[0].call(|node, _| node.withdraw(order("off", None, 0).id));
+    for nth in 0..40 {
+        let order = order(&format!("{nth}"), Some(2), 400);
+        crew.sim.order(1, order).unwrap();
+        crew.work(0..11, 1);
+    }
+    crew.work(0..12, 1);
+    let outcome = crew.sim.outcome(11, crew.sim.time().next_run() - 1);
+    let received = outcome.unwrap().unwrap().received;
+    assert_eq!(
+        Vec::from_iter(received.iter().map(|it| &it["text"])),
+        ["help"]
+    );
+}
+
 /// No rover then has the state that it leaves, so the next proposal needs the rows of both runs.
 #[test]
 fn a_proposal_that_no_rover_heard_costs_the_next_run_no_member() {

@@ -24,7 +24,7 @@ use self::order_log::OrderLog;
 use self::owed::Owed;
 use self::saving::OutboxWriter;
 use crate::snapshot::dispatches::{AWAITED_RUNS, Dispatch, Holders, Stage};
-use crate::snapshot::orders::{Brought, Item, Letter, Moment, Note, Receipt, Terms};
+use crate::snapshot::orders::{Brought, Content, Item, Letter, Moment, Note, Receipt, Terms};
 use crate::snapshot::{Bundle, Proposal, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::wire::mix::mix;
@@ -342,7 +342,17 @@ impl Outbox {
             holders(it).is_none_or(|it| snapshot.has_any_but(fleet, &it.1))
                 && is_due(&it.letter, it.carried)
         });
-        if let Some(urgent) = latest.urgent_bundle(fleet, due.clone()) {
+        let is_committed = |order: &Summary| {
+            let mut dispatches = snapshot.dispatches_of(id, order.content);
+            dispatches.any(|it| it.is_withdrawal() && !it.is_before(order.urgent_since()))
+                || self.log.withdrawals.is_committed(order.content)
+        };
+        let withdrawing =
+            (self.ended.iter()).filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it));
+        // Relays keep an urgent order for longer, and must keep its withdrawal as long.
+        let is_kept = |it: &&Summary| fleet.fence().is_some() && it.urgent_since().is_some();
+        let urgent = withdrawing.clone().filter(is_kept).map(|it| it.content);
+        if let Some(urgent) = latest.urgent_bundle(fleet, run, due.clone(), urgent) {
             return Some(urgent);
         }
         let open = (due.clone())
@@ -350,21 +360,14 @@ impl Outbox {
         let broadcasts = (latest.log.broadcasts.iter())
             .filter(|it| it.lacks_result && !is_open(&it.letter) && is_due(&it.letter, None))
             .map(|it| (run + 1, Item::Letter(&it.letter)));
-        let is_committed = |order: &Summary| {
-            let mut dispatches = snapshot.dispatches_of(id, order.content);
-            dispatches.any(|it| it.is_withdrawal() && !it.is_before(order.urgent_since()))
-                || self.log.withdrawals.is_committed(order.content)
-        };
-        let withdrawals = (self.ended.iter())
-            .filter(|it| it.fate == OrderFate::Withdrawing && !is_committed(it))
-            .map(|it| {
-                (
-                    it.given().min(run),
-                    Note::Withdrawal {
-                        content: it.content,
-                    },
-                )
-            });
+        let withdrawals = withdrawing.map(|it| {
+            (
+                it.given().min(run),
+                Note::Withdrawal {
+                    content: it.content,
+                },
+            )
+        });
         let unannounced = latest.log.unannounced.iter();
         let withdrawals =
             withdrawals.chain(unannounced.map(|&content| (run + 1, Note::Withdrawal { content })));
@@ -392,11 +395,13 @@ impl Outbox {
         })
     }
 
-    /// The urgent orders among the `due` that no run has spread, or else those that none has carried.
+    /// The urgent orders among the `due` that no run has spread, or else those that none has carried, with the `withdrawals`.
     fn urgent_bundle<'a>(
         &self,
         fleet: &Fleet,
+        run: Run,
         due: impl Iterator<Item = &'a Open>,
+        withdrawals: impl Iterator<Item = Content>,
     ) -> Option<Bundle> {
         let urgent = due.filter(|it| it.letter.is_urgent() && it.carried.is_none());
         let mut urgent = Vec::from_iter(
@@ -404,6 +409,8 @@ impl Outbox {
         );
         let has_unheard = urgent.iter().any(|it| it.0 == 0);
         urgent.retain(|it| it.0 == 0 || !has_unheard);
+        urgent
+            .extend(withdrawals.map(|content| (run + 1, Item::Note(Note::Withdrawal { content }))));
         let mut bundle = Bundle::fill(fleet, urgent.into_iter())?;
         bundle.is_urgent = true;
         Some(bundle)
