@@ -495,6 +495,30 @@ fn known_issue_with_no_fence_a_missed_epoch_reaches_a_long_row_within_five_runs(
     fleet.play_until(3..8, |run| fleet.result(0, run)["count"] == 32);
 }
 
+/// Rover 7 misses the commit of a change or not, and is switched on before a later run. Returns that run's sum.
+fn first_sum_after_an_absence(misses_the_commit: bool) -> Value {
+    let mut fleet = Fleet::huddled();
+    let first_run = fleet.change("stolen fleet 3")["first_run"].take();
+    let first_run = first_run.as_u64().unwrap();
+    if !misses_the_commit {
+        fleet.play(1..=first_run - 1);
+        fleet.await_epoch(7, 1);
+    }
+    fleet.stations.remove(&7);
+    fleet.play(1..=first_run + 1);
+    assert_eq!(fleet.result(0, first_run + 1)["sum"], 255 - 8 - 128);
+    fleet.start_station(7);
+    fleet.play_through(first_run + 2);
+    fleet.result(0, first_run + 2)["sum"].take()
+}
+
+#[test]
+#[should_panic(expected = "its first run back")]
+fn known_issue_with_no_fence_a_rover_that_missed_a_change_is_counted_at_once() {
+    assert_eq!(first_sum_after_an_absence(false), 255 - 8, "the control");
+    assert_eq!(first_sum_after_an_absence(true), 255 - 8, "its first run back");
+}
+
 #[test]
 fn added_rovers_keep_free_ids_and_are_told_any_other() {
     let fleet = in_the_field();
