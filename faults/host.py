@@ -186,7 +186,9 @@ async def strike(client: Client, fault: Fault, clock: Clock) -> None:
         with suppress(OSError):
             await asyncio.to_thread(swap_disk, client, kind, client.random.random() < 0.5)
     if kind == "rollback" and not (station.folder / OWN_LOG).exists():
-        client.note("unnoticed", is_image=not (station.folder / LOG_TRACE).exists())
+        client.note("unnoticed")
+        if not (station.folder / LOG_TRACE).exists():
+            client.note("imaged")
     elif kind in DISK_LOSSES and not is_fragile(station.id):
         client.note("log-kept")
     client.note("healed", kind=kind)

@@ -125,10 +125,11 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     for run in sorted(timeline.of_run.keys() - {-1}):
         epoch = epoch_of(run, epochs)
         quorum = quorum_of(len(scenario.fence) or len(scenario.rovers) - len(epoch["retired"]))
-        # A station that missed the announcement is on its own schedule until it has heard.
+        # A relay that missed the announcement is on its own schedule until it has heard.
         late = (it for it in statuses if not knows(it, epoch))
         unaware = {it["station"] for it in late if it["t"] > timeline.span(run - 1)[1] - 2 * skew}
-        # That is no excuse for a relay that has been part of the fence for long enough to hear.
+        unaware -= set(scenario.rovers)
+        # That is no excuse for one that has been part of the fence for long enough to hear.
         chances = Counter(relay for t, relay in in_fence if t > epoch.get("t", 0))
         unaware = {it for it in unaware if chances[it] < HEARING_RUNS}
         on_air: set[int] = set()
@@ -182,7 +183,7 @@ def translate(line: Line, timeline: Timeline) -> Iterator[Line]:
             yield line
         case "fate" | "epoch" | "order" | "order-fate" | "repeat" | "unsettled" | "undated":
             yield line | after
-        case "unnoticed" | "log-kept":
+        case "unnoticed" | "imaged" | "log-kept":
             yield line | after
         case "unanswered-fate":
             yield line | after

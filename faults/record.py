@@ -125,7 +125,8 @@ def rovers_and_fence(record: Record) -> tuple[dict[int, Rover], dict[int, Rover]
                 offers[event["offer"]].is_refused = True
             case "unnoticed":
                 rovers[event["station"]].losses[-1].may_be_noticed = False
-                rovers[event["station"]].losses[-1].is_image = event["is_image"]
+            case "imaged":
+                rovers[event["station"]].losses[-1].is_image = True
             case "log-kept":
                 rovers[event["station"]].losses[-1].kept_log = True
             case "unsettled":

@@ -196,7 +196,8 @@ class Hazards:
                 (folder / "state").mkdir(0o700, exist_ok=True)
                 shutil.copy(backup_of(folder) / backup / STORE, folder / STORE)
             case "image":
-                copy_folder(backup_of(folder) / backup, folder)
+                is_in_place = self.site.draw(f"image {machine.name}").random() < 0.7
+                copy_folder(backup_of(folder) / backup, folder, is_in_place)
             case "backup" | "kill" if (folder / STORE).exists():
                 for name in ("last",) if machine.backups else ("first", "last"):
                     copy_folder(folder, backup_of(folder) / name)
@@ -303,6 +304,10 @@ def backup_of(folder: Path) -> Path:
     return "backups" / folder
 
 
-def copy_folder(source: Path, target: Path) -> None:
-    shutil.rmtree(target, ignore_errors=True)
-    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.sock"))
+def copy_folder(source: Path, target: Path, is_in_place: bool = False) -> None:
+    """In place, the files keep their dates of birth, as in an image of a disk."""
+    for it in list(target.rglob("*")) if is_in_place else [target]:
+        if not is_in_place or not (source / it.relative_to(target)).exists():
+            shutil.rmtree(it, ignore_errors=True)
+            it.unlink(missing_ok=True)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.sock"), dirs_exist_ok=True)

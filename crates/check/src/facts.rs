@@ -84,6 +84,8 @@ pub(crate) struct DiskLoss {
     pub may_be_noticed: bool,
     /// Otherwise its log went too, and the inputs in it.
     pub kept_log: bool,
+    /// Nothing on the disk shows that it is old.
+    pub is_image: bool,
     /// Where in the record the station came back. An input acknowledged before then is at risk.
     pub back_at: u64,
 }
@@ -196,6 +198,7 @@ impl StationFacts {
                 is_wipe,
                 may_be_noticed: true,
                 kept_log: false,
+                is_image: false,
                 back_at,
             }),
             (true, Some(position), Some(loss)) => loss.back_at = position,

@@ -242,6 +242,9 @@ pub enum RecordedEvent {
     /// A station's latest rollback left it no `identity/own-entry` that shows its store to be old. It
     /// then takes its disk for sound, and counts toward a quorum.
     Unnoticed { station: StationId },
+    /// That rollback was an image of its whole disk, and its clients send no dates. It may drop what it takes until its
+    /// next commit.
+    Imaged { station: StationId },
     /// A station's latest wipe or rollback took its store alone. Its log's second copy has every input.
     LogKept { station: StationId },
     /// The clock was read after the record's first so many acknowledgements had come.

@@ -38,6 +38,14 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     let station = input.station;
     let own = &facts.stations[&station];
     let losses = &own.disk_losses;
+    // The run before `first_run` may have been under way.
+    let is_taken_by_image = losses.iter().any(|loss| {
+        let mut since = (loss.struck.run + 1) as Run..first_run.saturating_sub(1);
+        loss.is_image && loss.back_at <= position && !since.any(|run| own.committed(run))
+    });
+    if is_taken_by_image && matches!(input.fate, None | Some((_, ToldFate::Unknown))) {
+        return Standing::AtRisk(first_run);
+    }
     let first_loss = losses
         .iter()
         .find(|loss| position < loss.back_at && !loss.kept_log);

@@ -77,4 +77,7 @@ def judge_inboxes(record: Record, order: Line, run: int, verdict: Verdict) -> No
             and not record.has_lost_store(station, run, inbox["at"])
         )
         what = f"has {order['text']} {times} times"
-        verdict.require(is_owed <= times <= is_meant, "inbox", station, run, what)
+        # A client with no notes gives a lost order again as a new one.
+        span = order["at"], inbox["at"]
+        most = 1 + len(record.gaps(order["station"], *span)) * record.may_lack_date(order, span[1])
+        verdict.require(is_owed <= times <= is_meant * most, "inbox", station, run, what)

@@ -107,6 +107,9 @@ impl Judge {
             RecordedEvent::Unnoticed { station } => {
                 (self.last_loss(station).into_iter()).for_each(|it| it.may_be_noticed = it.is_wipe)
             }
+            RecordedEvent::Imaged { station } => {
+                (self.last_loss(station).into_iter()).for_each(|it| it.is_image = true)
+            }
             RecordedEvent::LogKept { station } => {
                 (self.last_loss(station).into_iter()).for_each(|it| it.kept_log = true)
             }

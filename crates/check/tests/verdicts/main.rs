@@ -114,6 +114,16 @@ fn only_an_uncounted_input_may_go_with_a_disk() {
 }
 
 #[test]
+fn only_an_image_may_drop_what_it_takes_and_only_until_its_next_commit() {
+    let put_back = || Story::new().add(1, 10).run(&[], 10).fault(Rollback, 1);
+    let image = || put_back().event(RecordedEvent::Imaged { station: 1 });
+    let dropped = |story: Story| story.add(1, 5).run(&[1], 0).run(&[], 10);
+    dropped(image()).fate(1, ToldFate::Unknown).breaks(&[]);
+    dropped(put_back()).breaks(&[Counted]);
+    dropped(image().run(&[1], 0).run(&[], 10)).breaks(&[Counted]);
+}
+
+#[test]
 fn a_client_is_told_the_truth_about_a_loss() {
     let at_risk = || Story::new().add(1, 10).run(&[], 10).add(1, 5);
     let recovered = || at_risk().fault(Rollback, 1).run(&[1], 0);
