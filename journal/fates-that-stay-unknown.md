@@ -32,7 +32,7 @@ The second design was built after all, in its narrowest form. A row that has had
 | Input | What a further attempt came to |
 |---|---|
 | Taken by an image whose runs are ahead | The failed attempt dated it to when the image went back, which is too late: another log may have called it `lost` in between. A safe date is that run less the runs since it was taken. Across two calendars that is one run too early, which is just the run of the gap. Worked out, not built |
-| The same | A copy now knows that it is one, and could refuse every input until its first commit. That stops a moved rover that is out of reach, to spare an input that is listed under an alarm. It refuses only keys with no date |
+| The same | A folder that is put back now knows that, and could refuse every input until its first commit. That stops a restored rover that is out of reach, to spare an input that is listed under an alarm. It refuses only keys with no date |
 | Asked after by its run alone | Outside checks of three earlier releases ask that way, and get true answers. It stays |
 
 ## Old leads

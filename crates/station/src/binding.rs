@@ -28,7 +28,7 @@ pub(crate) struct Binding {
     last_place: Option<(String, u64)>,
     /// Set by a `bind` that does not say that it was moved, until its next start.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_restored: bool,
+    is_restored: bool,
 }
 
 impl Binding {
@@ -84,6 +84,12 @@ impl Binding {
             let is_taken = place_of(&Folder::new(path)).is_some_and(|it| it.0 == *path);
             is_taken && folder.birth().ok() != Some(*birth)
         })
+    }
+
+    /// Whether `folder` has taken the place of one that may have had a later log.
+    pub fn is_put_back(&self, folder: &Folder) -> bool {
+        let places = self.last_place.as_ref().zip(place_of(folder));
+        self.is_restored || places.is_some_and(|(last, now)| last.0 == now.0 && last.1 != now.1)
     }
 
     /// As a start on `machine` leaves it, by a station with a snapshot of so many `runs`.

@@ -104,7 +104,7 @@ impl Node {
         }
     }
 
-    /// Says that the folder is a copy, so that a later log may be gone. Call it before the first
+    /// Says that the folder has been put back, so that a later log may be gone. Call it before the first
     /// [`advance`](Self::advance).
     pub fn doubt_log(&mut self) {
         let log = &mut self.account.saver.keeper.log;

@@ -152,7 +152,7 @@ impl Daemon {
         if binding.is_copy(folder) {
             node.doubt_open_orders();
         }
-        if binding.is_copy(folder) || binding.is_restored {
+        if binding.is_put_back(folder) {
             node.doubt_log();
         }
         let binding = binding.after_start(folder, machine, node.snapshot_runs());
