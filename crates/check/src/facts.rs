@@ -93,8 +93,8 @@ pub(crate) struct DiskLoss {
 #[derive(Default)]
 pub(crate) struct StationFacts {
     pub outcomes: BTreeMap<Run, ToldStatus>,
-    /// The results that it told as learned, each with the run in which it first did.
-    pub learned: BTreeMap<Run, i64>,
+    /// The results that it told as learned, each with when it first did.
+    pub learned: BTreeMap<Run, ClockReading>,
     /// The runs of which it had no record, though it had kept its disk.
     pub unrecorded: BTreeSet<Run>,
     pub disk_losses: Vec<DiskLoss>,

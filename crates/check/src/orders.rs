@@ -63,13 +63,9 @@ fn untruth(
     // A disk that missed whole runs of writes looks like an old one after a restart.
     let looks_old = sender.had_bad_disk && sender.restarts.range(..=at.run).next().is_some();
     let lacks = |run| facts.decisions.contains_key(&run) && !carriers.contains(&run);
-    // A record shows when a rover was first asked for a result, which may be long after it learned that.
-    // Its receipt takes a later run that counts it.
     let has_learned = |id: &StationId, run: Run| {
-        let told_in = facts.stations.get(id).and_then(|it| it.learned.get(&run));
-        let later = facts.decisions.range(run + 1..);
-        let mut later = later.take_while(|(later, _)| **later as i64 <= at.run);
-        told_in.is_some_and(|&it| it <= at.run || later.any(|(_, it)| it.counts(*id)))
+        let learned = facts.stations.get(id).and_then(|it| it.learned.get(&run));
+        learned.is_some_and(|&it| it <= at)
     };
     let missed = |id: &StationId, run| {
         facts.stations.get(id).is_some_and(|it| it.missed(run)) && !has_learned(id, run)
@@ -96,9 +92,12 @@ fn untruth(
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
             let (&last, next) = facts.decisions.range(run + 1..).next()?;
-            // The count is of the roster of the run that made it, which nobody may have told. With late
-            // receipts that is any up to the answer.
-            let may_have_made = |&it: &Run| it >= last || facts.followed(last) >= Some(it);
+            // The count is of the roster of the run that made it. With late receipts that is any up to the answer
+            // which was decided, or which a decided one has built on.
+            let may_have_made = |&it: &Run| {
+                let next = facts.decisions.range(it..).next();
+                next.is_some_and(|(&next, _)| next == it || facts.followed(next) >= Some(it))
+            };
             let is_false_in = |later: Run| {
                 let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, later);
                 let lacks_it = |&id: &&StationId| {

@@ -191,11 +191,12 @@ impl Judge {
                 result,
             } => {
                 let learned = &mut self.facts.stations.entry(station).or_default().learned;
-                learned.entry(run).or_insert(at.run);
+                learned.entry(run).or_insert(at);
                 self.decide(station, run, excluded, result);
             }
             RecordedEvent::Fate { offer, fate } => self.fate(at, offer, fate),
-            RecordedEvent::Seen { .. } | RecordedEvent::Pending { .. } => {}
+            RecordedEvent::Seen { station, run } => self.note_told(at, station, run),
+            RecordedEvent::Pending { .. } => {}
             RecordedEvent::Recovered { .. } => {}
         }
     }

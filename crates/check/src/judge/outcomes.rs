@@ -40,11 +40,8 @@ impl Judge {
             let detail = "told an outcome, but is no rover";
             return self.breach(Rule::WellFormed, run, station, detail);
         }
-        let own = self.facts.station(station);
-        if self.clock <= next_deadline {
-            own.overdue.entry(run).and_modify(|is_told| *is_told = true);
-        }
-        let outcomes = &mut own.outcomes;
+        self.note_told(self.clock, station, run);
+        let outcomes = &mut self.facts.station(station).outcomes;
         let first = *outcomes.entry(run).or_insert(status);
         if first != status {
             let detail = format!("told {first:?}, and later {status:?}").to_lowercase();
@@ -59,6 +56,15 @@ impl Judge {
             (ToldStatus::Aborted, _, None) => return,
         };
         self.breach(Rule::WellFormed, run, station, detail);
+    }
+
+    /// A station has told `run` by this reading. That of its own shard can be earlier than the latest of all.
+    pub(super) fn note_told(&mut self, at: ClockReading, station: StationId, run: Run) {
+        if at <= self.facts.deadline(run.saturating_add(1))
+            && let Some(own) = self.facts.stations.get_mut(&station)
+        {
+            own.overdue.entry(run).and_modify(|is_told| *is_told = true);
+        }
     }
 
     pub(super) fn decide(

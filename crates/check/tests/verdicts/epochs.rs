@@ -154,6 +154,16 @@ fn an_order_to_all_is_confirmed_by_the_roster_of_a_run_that_may_have_counted_it(
     }
 }
 
+/// Rover 2 lacks the order, so the count is true only of a roster without it.
+#[test]
+fn the_roster_of_a_run_that_came_to_nothing_confirms_no_order() {
+    let sent = || Story::new().order(None, None).carry(None).run(&[], 0);
+    let aborted = epoch(sent(), &[0, 1], 0).play(abort);
+    aborted.delivered(0, 0).keeps_orders(false);
+    let committed = play(epoch(sent(), &[0, 1], 0), &[0, 1], &[], [0, 0]);
+    committed.delivered(0, 0).keeps_orders(true);
+}
+
 /// Four rovers are added to three, of which rover 2 aborts the run that carries an order to all.
 #[test]
 fn added_rovers_must_have_an_order_to_all_only_once_enough_have_come_to_take_the_vote() {

@@ -33,6 +33,19 @@ fn an_outcome_that_is_pending_at_its_deadline_is_no_plain_pass() {
     told(late().run(&[], 0).run(&[], 0)).breaks(&[Ends]);
 }
 
+/// Another shard is two runs ahead when rover 2 tells run 0.
+#[test]
+fn a_late_outcome_is_judged_by_the_clock_of_its_own_shard() {
+    for (own_run, broken) in [(1, &[][..]), (2, &[Ends])] {
+        let pending = RecordedEvent::Pending { station: 2, run: 0 };
+        let story = Story::new().without_2(census(0, 2, 0)).event(pending);
+        let ahead = RecordedEvent::Seen { station: 0, run: 0 };
+        let story = story.at(2, 50).event(ahead).outcome(abort(2, 0));
+        let seen = RecordedEvent::Seen { station: 2, run: 0 };
+        story.at(own_run, 50).event(seen).breaks(broken);
+    }
+}
+
 #[test]
 fn a_rover_that_is_up_owes_an_outcome_though_it_is_not_joined() {
     let played = |story: Story| story.without_2(census(0, 2, 0)).joined(0, &[0, 1]);

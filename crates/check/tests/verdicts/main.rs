@@ -320,11 +320,11 @@ fn a_sender_is_told_the_truth_about_its_order() {
         ),
         (sent(None).tell(Withdrawn).fault(Wipe, 0).carry(None), false),
         (back(Some(2)).event(learned.clone()).delivered(0, 0), true),
-        // A run has counted it since, and nobody asks it until later.
+        // A run has counted it since, but it learns the result only after the answer.
         (back(Some(2)).run(&[], 0).delivered(0, 0), false),
         (
             (back(Some(2)).run(&[], 0).delivered(0, 0).run(&[], 0)).event(learned.clone()),
-            true,
+            false,
         ),
         (
             back(Some(2)).delivered(0, 0).run(&[], 0).event(learned),
@@ -332,6 +332,16 @@ fn a_sender_is_told_the_truth_about_its_order() {
         ),
     ] {
         story.keeps_orders(is_true);
+    }
+}
+
+#[test]
+fn a_rover_has_an_order_to_all_from_any_run_that_has_carried_it() {
+    let sent = || Story::new().order(None, None);
+    let to_all = || sent().result(&[], with_order(census(0, 3, 0), None));
+    for (first, is_true) in [(to_all(), true), (sent().carry(None), false)] {
+        let story = first.carry(None).run(&[], 0);
+        story.delivered(1, 0).keeps_orders(is_true);
     }
 }
 

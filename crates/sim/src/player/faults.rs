@@ -19,8 +19,6 @@ pub(super) struct Condition {
     pub lost_disk: bool,
     /// The latest epoch in which it is known to have played.
     pub epoch: Arc<Epoch>,
-    /// For how many whole runs in a row the fence has had it in reach.
-    pub runs_in_reach: u32,
     /// The epoch in which the hardware in its folder joined.
     pub hardware: u32,
     /// Whether the fleet goes by other hardware under its id.
@@ -36,7 +34,6 @@ impl Condition {
             pauses: 0,
             lost_disk: false,
             epoch,
-            runs_in_reach: 0,
             hardware: 0,
             is_stranger: false,
         }

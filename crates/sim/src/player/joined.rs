@@ -9,9 +9,6 @@ use quiet_mesh_core::{Fleet, Role, Run, ScheduleKind, Site, StationId};
 use super::{Backend, Player};
 use crate::air::{Piece, Service};
 
-/// The whole runs in reach after which a rover that has missed an epoch must have it, and a relay.
-const RUNS_TO_CATCH_UP: [u32; 2] = [1, 6];
-
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
     up: Vec<StationId>,
@@ -104,7 +101,7 @@ impl<S: Backend> Player<'_, S> {
 
     /// The piece of the fence with a quorum of fixed stations that were up and uncut for all of `run`,
     /// and the rovers that were up for all of it and that it served.
-    fn served(&mut self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
+    fn served(&self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
@@ -112,23 +109,7 @@ impl<S: Backend> Player<'_, S> {
             |id| !moved.contains(&id) && self.moments.iter().all(|it| self.is_up_at(it, id));
         let mut rovers = self.experiment.scenario.rovers();
         rovers.retain(|&id| self.fleet().is_rover(id));
-        let service = Service::new(fence, &mesh);
-        let is_late = |id: StationId, runs: u32| {
-            let own = &self.conditions[usize::from(id)];
-            own.epoch.fleet.epoch() < self.fleet().epoch() && own.runs_in_reach < runs
-        };
-        let mut piece = service.best_piece(&rovers, stayed_up, is_uncut);
-        let in_reach = piece.relays.clone();
-        let is_out = |id| has(&in_reach, id) && is_late(id, RUNS_TO_CATCH_UP[1]);
-        if in_reach.iter().any(|&id| is_out(id)) {
-            piece = service.best_piece(&rovers, |id| stayed_up(id) && !is_out(id), is_uncut);
-        }
-        let served = piece.rovers.clone();
-        piece.rovers.retain(|&id| !is_late(id, RUNS_TO_CATCH_UP[0]));
-        for (id, own) in (0..).zip(&mut self.conditions) {
-            let was_in_reach = has(&in_reach, id) || has(&served, id);
-            own.runs_in_reach = (own.runs_in_reach + 1) * u32::from(was_in_reach);
-        }
+        let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
         let voters = fixed_voters(self.fleet());
         let here = piece.relays.iter().filter(|it| voters.contains(it)).count();
         let is_owed = here >= quorum_of(voters.len()) && self.fleet().plays(run) && !self.air_lost;
