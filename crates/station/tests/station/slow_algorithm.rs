@@ -50,11 +50,16 @@ fn catalog_of(stall: &Arc<Stall>) -> Catalog {
 
 /// Three stations, and what stalls the algorithm of station 0. That one takes the virtual clock for this `clock`.
 fn start(clock: Clock) -> (Site, Arc<Stall>) {
+    start_on(Clock::Virtual, clock)
+}
+
+/// The same on a channel that has the clock of the `air`.
+fn start_on(air: Clock, clock: Clock) -> (Site, Arc<Stall>) {
     let mut roster = rovers(3);
     roster.algorithms = vec!["slow".into()];
     let mut site = Site::provision(&roster);
-    site.start_air(Clock::Virtual);
-    let mut line = (clock == Clock::Real).then(|| line(&site, "line", Frames::InTime));
+    site.start_air(air);
+    let mut line = (clock != air).then(|| line(&site, "line", Frames::InTime));
     let stalls: [Arc<Stall>; 3] = Default::default();
     for (id, catalog) in (0..).zip(stalls.iter().map(catalog_of)) {
         let address = line.take().unwrap_or(site.address());
@@ -79,6 +84,23 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     let (mut quick, _) = start(Clock::Virtual);
     quick.play_through(4);
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
+}
+
+/// Only this clock shows a wait for the algorithm that ends by itself. A busy machine can spoil a play, and such a wait
+/// would spoil every one.
+#[test]
+fn so_it_does_on_the_real_clock() {
+    let (mut quick, _) = start(Clock::Virtual);
+    quick.play_through(4);
+    let keeps_it = |_| {
+        let (mut site, stall) = start_on(Clock::Real, Clock::Real);
+        let _held = stall.gate.write();
+        site.play_through(4);
+        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+        site.control().status().unwrap().counts.missed_plans == 0
+            && site.slots_heard(0..5) == quick.slots_heard(0..5)
+    };
+    assert!((0..20).any(keeps_it));
 }
 
 /// A fence with a rover parked in a listener's place, and a post beside each station. Its ground is rough
@@ -308,6 +330,21 @@ fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
     wait_until(|| stall.has_begun.load(Ordering::SeqCst) && played(&site) != old_epoch);
     play_in_its_time(&mut site, 1);
     assert_ne!(frames_beside(&site, parked, 1, PhaseKind::RollCall), 0);
+}
+
+/// Here the radio must also be back in time.
+#[test]
+fn so_it_is_on_a_running_clock() {
+    let is_heard = |_| {
+        let (mut site, stall, parked) = start_before_an_epoch(Clock::Real);
+        let _held = stall.gate.write();
+        site.stations.retain(|&id, _| id == parked);
+        site.play_through(1);
+        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+        site.path("air/tap/run-1.csv").exists()
+            && frames_beside(&site, parked, 1, PhaseKind::RollCall) > 0
+    };
+    assert!((0..20).any(is_heard));
 }
 
 #[test]
