@@ -48,7 +48,7 @@ pub struct DesignChoices {
     #[arg(long, value_parser = one_of::<FenceRule>(&["muffled", "plain"]))]
     rule: Option<FenceRule>,
     /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 3 if muffled]
-    #[arg(long, alias = "spares", value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
     k: Option<u8>,
     /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25, the least if muffled; more on rough ground]
     #[arg(long, value_name = "DB", value_parser = decibels)]

@@ -138,7 +138,7 @@ fn a_rover_needs_no_fix() {
     let folder = &Scratch::with(&["canyon --stations 20 --faults 0 --out a"]);
     let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 900.0\n";
     folder.write("a/scenario.toml", &settings);
-    folder.plan("a --fix-error 12 --out b");
+    folder.plan("a --out b");
     assert_eq!(folder.load("a").fence(), folder.load("b").fence());
     folder.says("simulate b --runs 1 --seed 1 --out played", &["count 20"]);
 }
@@ -244,7 +244,7 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
     for (options, key, value) in [
         ("--rule plain", "muffle", json!(0)),
         ("--deaf-posts 8.5", "deaf_db", json!(8.5)),
-        ("--spares 0", "k", json!(0)),
+        ("--k 0", "k", json!(0)),
         ("--relay-range 800", "reach_m", json!(800.0)),
     ] {
         let chosen = fence(&format!("{options} --out {key}"));

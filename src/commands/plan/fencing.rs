@@ -26,9 +26,6 @@ pub(super) struct Fencing {
     /// The tallest mast that a relay may have [default: the scenario's, or 10]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     mast: Option<f64>,
-    /// Any bound is kept, since behind a fence a rover needs no fix
-    #[arg(long, hide = true, value_parser = metres)]
-    fix_error: Option<f64>,
     /// The most that a relay's surveyed place can be out [default: the scenario's, or a fiftieth of the range]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     survey_error: Option<f64>,
