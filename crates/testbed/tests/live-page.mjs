@@ -277,6 +277,13 @@ writeRows("small/posts.csv", readFileSync("small/posts.csv", "utf8").split("\n")
 const camp = launch("small", samePort, { out: "camp-out" });
 await page.goto(await camp.says(/http:\S+\/(?=\n)/));
 await page.getByText("This scenario has no posts").waitFor();
+
+// A run that nobody has answered for gets its outcome on the same page, once they wake.
+await page.getByRole("cell", { name: "count 8," }).first().waitFor();
+run("fault", "camp-out", "pause", "0-7");
+const asleep = await page.locator("#runs tr", { hasText: "no answer" }).last().locator("td").first().textContent();
+run("fault", "camp-out", "heal");
+await outcome(asleep, /count 8|aborted/).waitFor();
 await camp.stop();
 
 // A cluster that ends in its first run has no outcome to show.
