@@ -62,6 +62,16 @@ fn a_flood_on_the_centre_costs_no_run_at_any_block_from_the_gather_on() {
     }
 }
 
+/// The cells on its shores have counted on the covers that the flooded offered.
+#[test]
+fn nor_does_one_between_the_roll_call_and_the_raises() {
+    let scenario = canyon(300, 10_500.0, 1);
+    let (mut sim, flooded) = (fleet(&scenario), flood(&scenario));
+    play_until(&mut sim, PhaseKind::Verdicts);
+    flooded.iter().for_each(|&id| sim.cut_power(id));
+    counts(&mut sim, &served(&scenario, &flooded), "the shores");
+}
+
 /// The relays, from the one that speaks most in a retry's spread.
 struct Busiest(Vec<StationId>);
 

@@ -286,7 +286,7 @@ fn is_flanked(layout: &Layout, gap: &[Index], across_m: f64, down: &[Index]) -> 
 }
 
 /// Takes one of the listeners that are `left`, and all that adjoin it.
-fn take_row(layout: &Layout, left: &mut Vec<Index>) -> Option<Vec<Index>> {
+pub(super) fn take_row(layout: &Layout, left: &mut Vec<Index>) -> Option<Vec<Index>> {
     let (mut row, mut nth) = (vec![left.pop()?], 0);
     let adjoining_m = ADJOINING * layout.fence().design.range_m;
     while let Some(&at) = row.get(nth) {

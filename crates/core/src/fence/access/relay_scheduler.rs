@@ -4,7 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::detour::{detour, widest_gap};
+use super::detour::{detour, take_row, widest_gap};
 use super::loans::{Loan, Loans};
 use super::{Act, Borrowed, CellDraws, RollCall};
 use crate::Slot;
@@ -13,6 +13,9 @@ use crate::fence::{Answer, Caller, Cell, Index, LinkEstimates, Opening, Step};
 
 /// A call request and its acknowledgement go so many steps over the answer's, which only just arrives.
 const LOUDER: u8 = 4;
+
+/// So many listeners side by side that fall silent after the roll call are taken for a flood.
+const FLOODED_ROW: usize = 4;
 
 /// What a listener tells one of its callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,11 +133,14 @@ impl RelayScheduler {
             (self.roll_call.answer_of(it))
                 .is_some_and(|answer| self.expected(it, answer) != Some(answer))
         };
+        let has_first_promises = (block.stage, block.nth) == (Stage::Raises, 1);
         if block.stage == Stage::Verdicts
-            || (block.stage, block.nth) == (Stage::Raises, 1)
-                && self.pledges.covers.iter().any(is_short)
+            || has_first_promises && self.pledges.covers.iter().any(is_short)
         {
-            self.ask();
+            self.ask(&[]);
+        }
+        if has_first_promises && let Some(gone) = self.flooded() {
+            self.ask(&gone);
         }
         if block.stage == Stage::Raises {
             self.raise_covers();
@@ -143,12 +149,25 @@ impl RelayScheduler {
         }
     }
 
-    fn ask(&mut self) {
+    /// Those that have answered and promised nothing, if a row of listeners is among them. Lost frames seldom make one.
+    fn flooded(&self) -> Option<Vec<Index>> {
+        let roll = self.layout.roll(self.station).iter().map(|it| it.0);
+        let answerers = roll.filter(|&it| self.roll_call.answer_of(it).is_some());
+        let silent = Vec::from_iter(answerers.filter(|it| !self.pledges.covers.contains_key(it)));
+        let mut listeners = silent.clone();
+        listeners.retain(|&it| self.layout.colour(it).is_some());
+        let mut rows = core::iter::from_fn(|| take_row(&self.layout, &mut listeners));
+        rows.any(|it| it.len() >= FLOODED_ROW).then_some(silent)
+    }
+
+    /// Asks for the raise that it needs without the stations that are `gone`.
+    fn ask(&mut self, gone: &[Index]) {
+        let expected = |it, answer| self.expected(it, answer).filter(|_| !gone.contains(&it));
         let open = self
             .layout
             .colour(self.station)
             .map(|it| self.layout.open(it));
-        if let Some((cell, deaf)) = open.and_then(|it| self.cell(it, |a, b| self.expected(a, b))) {
+        if let Some((cell, deaf)) = open.and_then(|it| self.cell(it, expected)) {
             let (raise, plea) = (cell.best_raise(deaf), cell.plea(deaf));
             self.pleads = plea.is_some();
             (self.asked).insert(self.station, plea.unwrap_or(raise).max(self.raise()));
