@@ -86,6 +86,39 @@ fn both_give_the_same_results_when_relays_pause_or_crash_at_any_stage_of_a_run()
     assert_eq!(per_run(&real, "result")[2]["follows"], 1);
 }
 
+/// This fence is long enough for detours and retries.
+#[test]
+fn so_they_do_through_floods_breaks_power_cuts_and_lost_stores() {
+    let bench = Workbench::generate("canyon --stations 120 --length 6000 --runs 13");
+    let stations = bench.read("mesh/stations.csv");
+    let x_m = stations.split(',').position(|it| it == "x_m").unwrap();
+    let ids = |word: &str, stretch: std::ops::Range<f64>| {
+        let rows = stations.lines().skip(1).filter(|it| it.contains(word));
+        let rows = rows.map(|it| Vec::from_iter(it.split(',')));
+        let rows = rows.filter(|it| stretch.contains(&it[x_m].parse::<f64>().unwrap()));
+        Vec::from_iter(rows.map(|it| it[0])).join(" ")
+    };
+    let [rovers, relays] = ["rover", "relay"].map(|it| ids(it, f64::MIN..f64::MAX));
+    let faults = [
+        format!("1.4,3,outage,{}", ids("listener", 2_400.0..3_700.0)),
+        format!("3.38,4.45,cut,{}", ids("", f64::MIN..1_800.0)),
+        format!("5.45,6,outage,{rovers}"),
+        format!("7.5,8,outage,{relays}"),
+        format!("9.2,10,wipe,{}", ids("relay", 1_000.0..5_000.0)),
+        format!("11.3,12,outage,{}", ids("relay", 3_700.0..5_800.0)),
+    ];
+    bench.set_faults(&faults.join("\n"));
+    let [simulated, real] = ["simulate", "cluster"].map(|it| bench.play(it, it));
+    for key in ["aborted", "excluded", "result"] {
+        assert_eq!(per_run(&simulated, key), per_run(&real, key), "{key}");
+    }
+    let counts = per_run(&real, "result");
+    for calm in [6, 8, 10, 12] {
+        assert_eq!(counts[calm]["count"], 120, "run {calm}");
+    }
+    assert!(counts[2]["count"].as_u64().unwrap() < 120, "the flood");
+}
+
 #[test]
 fn inputs_and_an_abort_change_no_slot_that_a_post_hears() {
     hears_the_same_slots(&Workbench::new(1));
