@@ -9,7 +9,7 @@
 | A flood of 1,300 m, with 400 rovers and a tenth of all frames lost | Members before | After |
 |---|---|---|
 | As the verdicts begin | 93.1% | 99.85% |
-
-A flood in the last two blocks of raises, or in the call requests, still shuts those cells for that run. No block is left in which to promise more.
+| As one of the three blocks of raises begins | 97.75% | 99.98% |
+| No flood, with 5% down and a fifth of all frames lost | 99.37% | 99.37% |
 
 **Cost.** No air. **Test.** `nor_does_one_between_the_roll_call_and_the_raises`.
