@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -88,8 +89,14 @@ impl Binding {
 
     /// Whether `folder` has taken the place of one that may have had a later log.
     pub fn is_put_back(&self, folder: &Folder) -> bool {
-        let places = self.last_place.as_ref().zip(place_of(folder));
-        self.is_restored || places.is_some_and(|(last, now)| last.0 == now.0 && last.1 != now.1)
+        // Tools that restore files into a folder give them their old times, which no write of a station's does.
+        let [trace, _] = folder.traces();
+        let is_rewritten = fs::metadata(trace).is_ok_and(|it| it.ctime() > it.mtime() + 1);
+        let is_replaced = |(last, now): (&(String, u64), (String, u64))| {
+            last.0 == now.0 && (last.1 != now.1 || is_rewritten)
+        };
+        self.is_restored
+            || (self.last_place.as_ref().zip(place_of(folder))).is_some_and(is_replaced)
     }
 
     /// As a start on `machine` leaves it, by a station with a snapshot of so many `runs`.

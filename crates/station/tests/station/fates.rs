@@ -4,9 +4,10 @@ use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use quiet_mesh_client::{Delivery, Fate, Submission};
 use quiet_mesh_core::{Catalog, Receipt};
@@ -822,10 +823,14 @@ fn so_do_they_for_one_that_first_comes_after_a_restart() {
     }
 }
 
-/// As from a backup of all its files, on the same card or on a new one.
+/// As from a backup of all its files, on the same card or on a new one, or into the old folder.
 #[test]
 fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
-    for arrival in [None, Some(Arrival::Restored)] {
+    for (arrival, is_in_place) in [
+        (None, false),
+        (Some(Arrival::Restored), false),
+        (None, true),
+    ] {
         let mut site = Site::start(&rovers(4));
         let (folder, aside) = (site.folder(0).path().to_owned(), site.path("aside"));
         site.play_through(0);
@@ -835,8 +840,23 @@ fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
         site.add(0, 20, "lost");
         site.play_through(2);
         site.stop(0);
-        fs::remove_dir_all(&folder).unwrap();
-        copy_folder(&aside, &folder);
+        if is_in_place {
+            let trace = fs::File::options()
+                .write(true)
+                .open(aside.join("identity/log-trace"));
+            (trace
+                .unwrap()
+                .set_modified(SystemTime::now() - Duration::from_secs(60)))
+            .unwrap();
+            let copy = Command::new("cp")
+                .arg("-a")
+                .args([&aside.join("."), &folder])
+                .status();
+            assert!(copy.unwrap().success());
+        } else {
+            fs::remove_dir_all(&folder).unwrap();
+            copy_folder(&aside, &folder);
+        }
         if arrival.is_some() {
             let catalog = Catalog::default();
             bind_to_this_machine(&site.folder(0), &catalog, arrival, || Ok(None)).unwrap();
