@@ -89,9 +89,13 @@ class Rover:
     first_bad_disk: float = math.inf
 
     def is_unproven_image(self, place: float, first_run: int) -> bool:
-        """Whether it ran from an image then, and had yet to commit a run. An input of that time has no date."""
+        """Whether it ran from an image then, and had yet to commit a whole run. No first sending has a date."""
         images = (it for it in self.losses if it.is_image and it.healed_at <= place)
-        commits = [run for run, it in self.outcomes.items() if it == "committed"]
+        commits = [
+            run
+            for run, it in self.outcomes.items()
+            if it == "committed" and run not in self.troubled_in
+        ]
         return any(not any(it.run < run < first_run - 1 for run in commits) for it in images)
 
     def may_doubt(self, sent_in: int, told_in: int) -> bool:

@@ -124,12 +124,18 @@ class Forger:
                 "told-unknown",
                 self.changing(finals, fate="unknown"),
             )
-            if not record.may_lack_date(request, self.end["at"], 0):
-                wipe = self.fault(
-                    "wipe-disk", record.roster(request["at"])[station], request["at"] - 1
-                )
-                undated = self.changing(finals, fate="refused", error="undated")
-                yield "a client with notes that is called undated", "told-refused", undated + wipe
+            if not record.gaps(station, 0, self.end["at"]) and not record.may_lack_date(
+                request, self.end["at"], 0
+            ):
+                wipe = self.fault("wipe-disk", record.roster(run)[station], told["at"] + 1)
+                new = {"key": "new", "at": told["at"] + 2}
+                undated = request | new, told | new | {"fate": "refused", "error": "undated"}
+                if request["way"] != "mqtt":
+                    yield (
+                        "a client with notes that is called undated",
+                        "told-refused",
+                        self.adding(*wipe, *undated),
+                    )
             own = (
                 it
                 for it, machines in record.commits.items()
@@ -382,7 +388,8 @@ class Forger:
                 self.adding(bare | {"status": "aborted"}),
             )
             if record.epochs.get(run):
-                rest = self.changing(lambda it: it["type"] == "changed", rest=run + 1)
+                period = next(it for it in range(2, run) if run % it)
+                rest = self.changing(lambda it: it["type"] == "changed", rest=period)
                 yield "a run that is played in a rest", "on-time", rest
             yield "an outcome before its deadline", "on-time", self.replacing(it, at=run + 0.5)
             if not record.faults_of("station", it["station"], it["at"], it["at"]):

@@ -38,7 +38,7 @@ def deliver(to: Sender, kind: str, body: Json) -> Json:
         tell(to.record(body["text"].encode(), key=body["key"], wait=False))
         return to.record(body["text"].encode(), key=body["key"])
     if "add" in body:
-        return to.add(body["add"], key=body["key"], field=body["field"])
+        return to.add(body["add"], key=body["key"], field=body["field"], is_new=body["is_new"])
     return to.set(body["field"], body["set"], key=body["key"])
 
 

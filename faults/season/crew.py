@@ -22,6 +22,8 @@ ALONE = ("distant", "by-hand", "algorithm", "flood", *("old-copy", "rest", "riva
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M, PERIOD_S = 200, 600
 LOOK_S = 0.5
+# A change that is so many runs late has lapsed.
+LAPSE_RUNS = 20
 DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
 WAITING = re.compile(r"Waiting, since (epoch|run) (\d+)")
 
@@ -64,12 +66,16 @@ class Crew:
         self.held_for = 0
         # The change that is to be made once the fleet has no other.
         self.due: str | None = None
-        # The latest folder with the operator key, and the latest with the scenario.
-        self.with_key = self.with_scenario = FLEET
+        # The latest folder with the operator key, and by epoch those with the scenario.
+        self.with_key, self.scenarios = FLEET, {0: FLEET}
         # The commands of two operators who work at once. Each stays until its change is in force.
         self.contest: list[asyncio.Task[None]] = []
         # From a flood until all relays have the vote again.
         self.is_mending_flood = False
+
+    @property
+    def with_scenario(self) -> Path:
+        return self.scenarios[max(self.scenarios)]
 
     @property
     def is_done(self) -> bool:
@@ -126,8 +132,10 @@ class Crew:
 
         async def unless_dropped() -> None:
             contested = (self.epochs.get(epoch) for it in self.rivals for epoch in it[:2])
-            epochs = (epoch for epoch, it in self.epochs.items() if it[0] is change)
-            is_open = any(it and it[0] is change for it in contested)
+            epochs = (
+                epoch for epoch, it in self.epochs.items() if it[0]["change"] == change["change"]
+            )
+            is_open = any(it and it[0]["change"] == change["change"] for it in contested)
             if is_wary and (is_open or any(it > self.site.begun for it in epochs)):
                 self.site.later(self.site.at + 0.01, unless_dropped)
             elif change["change"] not in self.dropped:
@@ -370,6 +378,7 @@ class Crew:
     async def attend(self) -> None:
         """Lets each waiting command go on, if it can. One that has failed is repeated via another station."""
         await self.settle_rivals()
+        await self.notice_lapses()
         if self.contest:
             # These commands wait for runs, so the clock is held only long enough for them to look.
             done, waiting = await asyncio.wait(self.contest, timeout=LOOK_S)
@@ -509,14 +518,14 @@ class Crew:
         # A command that has nothing left to do names the epoch that did it.
         if not told["out"] or told["epoch"] < self.last_epoch and told["epoch"] in self.epochs:
             return
-        self.epochs.setdefault(told["epoch"], (change, new))
+        self.epochs.setdefault(told["epoch"], (change | {"first_run": first_run}, new))
         self.last_first_run = max(first_run, self.last_first_run * change.get("is_rival", False))
         self.last_epoch = max(told["epoch"], self.last_epoch * change.get("is_rival", False))
         if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest", "voters"):
             self.held_for = told["epoch"]
         self.is_mending_flood &= change["kind"] != "voters"
         if has_ground:
-            self.with_scenario = Path(told["out"])
+            self.scenarios[told["epoch"]] = Path(told["out"])
         if "rest" in change:
             site.rests[told["epoch"]] = change["rest"]
         for machine in new:
@@ -552,17 +561,34 @@ class Crew:
         for first, second, errand in [it for it in self.rivals if it[0] <= site.epoch]:
             self.rivals.remove((first, second, errand))
             has_lost = first in site.epochs
-            if lost := self.epochs.pop(second if has_lost else first, None):
-                change, new = lost
-                site.note("dropped-change", of=change["change"], has_lost=has_lost)
-                self.dropped.add(change["change"])
-                self.last_epoch = site.epoch if has_lost else self.last_epoch
-                for machine in new:
-                    await self.take_back(machine)
-                if change["kind"] in ("stolen", "retire"):
-                    site.retired.discard(change["station"])
+            if (lost := second if has_lost else first) in self.epochs:
+                change = await self.give_up(lost, has_lost=has_lost)
                 if has_lost and (via := self.via(draw := site.draw(f"lost {second}"))):
                     await self.start(change["kind"], change["station"], errand.words, via, draw)
+
+    async def notice_lapses(self) -> None:
+        site = self.site
+        contested = {epoch for it in self.rivals for epoch in it[:2]}
+        for epoch in sorted(self.epochs.keys() - site.epochs - contested):
+            change = self.epochs[epoch][0]
+            is_past = site.epoch > epoch or site.at > change["first_run"] + LAPSE_RUNS * site.rest
+            if is_past and change["kind"] not in ("stolen", "force", "by-hand"):
+                await self.give_up(epoch, has_lapsed=True)
+
+    async def give_up(self, epoch: int, **why: object) -> Line:
+        """Undoes what the crew has done for a change that will never begin."""
+        site, (change, new) = self.site, self.epochs.pop(epoch)
+        site.note("dropped-change", of=change["change"], **why)
+        self.dropped.add(change["change"])
+        self.last_epoch = max(self.epochs, default=0)
+        self.held_for = min(self.held_for, self.last_epoch)
+        self.scenarios.pop(epoch, None)
+        site.rests.pop(epoch, None)
+        for machine in new:
+            await self.take_back(machine)
+        if change["kind"] in ("stolen", "retire"):
+            site.retired.discard(change["station"])
+        return change
 
     async def take_away(self, machine: Machine) -> None:
         if machine in self.site.machines:

@@ -148,7 +148,9 @@ class Hazards:
             is_declared = kind == "image" and draw.random() < 0.5
             fault = self.station_fault(machine, kind, backup, is_declared)
             about = {"machine": machine.name, "station": machine.id}
-            await self.play(fault, until, "station", kind, **about, is_declared=is_declared)
+            if kind == "image":
+                about |= {"is_declared": is_declared, "made_after": machine.backups[backup]}
+            await self.play(fault, until, "station", kind, **about)
 
     async def station_fault(
         self, machine: Machine, kind: str, backup: str, is_declared: bool

@@ -227,6 +227,45 @@ class Record:
         has_lost_notes = bool(self.faults_of("notes", request["station"], since, until))
         return request["way"] == "bare-mqtt" or has_lost_notes
 
+    def is_at_image(self, request: Line) -> bool:
+        """Whether it was sent before the first commit of an image that nobody had declared."""
+        gaps = self.gaps(request["station"], 0, request["at"])
+        return any(
+            not any(
+                it["until"] <= run <= request["at"] - 1 and it["machine"] in machines
+                for run, machines in self.commits.items()
+                if not self.faults_of("station", request["station"], run + 0.01, run + 0.99)
+            )
+            for it in gaps
+            if it["kind"] == "image" and not it["is_declared"]
+        )
+
+    def cannot_vouch(self, request: Line, until: float) -> bool:
+        """Whether its client's notes may be as old as the rover's disk. Only a sending that was lost shows otherwise."""
+        station, losses = request["station"], self.gaps(request["station"], 0, until)
+        if self.may_lack_date(request, until, 0) or len(losses) > 1:
+            return True
+        own = (
+            it
+            for it in self.of_type["request"]
+            if (it["station"], it["kind"]) == (station, "input")
+        )
+        # Python's MQTT client has notes of its own, and base camp's messages have none.
+        alike = (
+            it
+            for it in own
+            if it["way"] not in BY_CAMP
+            and (it["way"] in BY_BROKER) == (request["way"] in BY_BROKER)
+        )
+        return request["way"] != "mqtt" and not any(
+            it["at"] > loss.get("made_after", 0) + 2
+            and told["fate"] == "counted"
+            and told["at"] < loss["at"]
+            for it in alike
+            for loss in losses
+            for told in self.finals(it["key"])
+        )
+
     @cached_property
     def all_gaps(self) -> list[Line]:
         gaps = [it for it in self.faults if it["kind"] in LOG_LOSSES]

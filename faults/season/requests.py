@@ -51,6 +51,10 @@ class Request:
     is_recalled: bool = False
     is_withdrawn: bool = False
 
+    # How many processes have offered it, and whether the next is to say that its key is new.
+    attempts: int = 0
+    is_vouched: bool = False
+
     @property
     def key(self) -> str:
         return str(self.body["key"])
@@ -101,7 +105,12 @@ class Requests:
             for _ in range(6 if request.way in BY_CAMP else 1):
                 if not request.is_over:
                     await site.stepped.wait()
-            if request.way in LOCAL and request.kind == "input" and draw.random() < 0.3:
+            if (
+                request.way in LOCAL
+                and request.kind == "input"
+                and not request.is_vouched
+                and draw.random() < 0.3
+            ):
                 request.way = draw.choice(LOCAL)
 
     def publish(self, request: Request) -> None:
@@ -164,12 +173,14 @@ class Requests:
 
     def words(self, request: Request, folder: str, receipt: str | None) -> list[str]:
         body, kind = request.body, request.kind
+        text = json.dumps(body | {"is_new": request.is_vouched})
+        request.attempts, request.is_vouched = request.attempts + 1, False
         match request.way:
             case "python":
-                return [*COURIER, folder, kind, json.dumps(body)]
+                return [*COURIER, folder, kind, text]
             case "python-mqtt":
                 place = f"{BROKER[0]}:{BROKER[1]}:{request.station}"
-                return [*COURIER, place, kind, json.dumps(body)]
+                return [*COURIER, place, kind, text]
         if kind == "record":
             (file := Path("records", body["key"].replace("/", "-"))).parent.mkdir(exist_ok=True)
             if not file.exists():
@@ -210,6 +221,13 @@ class Requests:
         request.answer = told
         request.receipts += filter(None, [told.get("receipt")])
         request.given = request.given or told.get("given")
+        # A user who knows that no other process has had the key says so, as the refusal asks.
+        is_new = request.attempts == 1 and attempt is not None and "add" in request.body
+        if told.get("error") == "undated" and is_new and not request.receipts:
+            request.way = "python-mqtt" if way in BY_BROKER else "python"
+            request.is_vouched = True
+            self.site.note("vouched", key=request.key)
+            return
         # Hardware that is shut out speaks only for itself, so its successor is asked.
         is_final = told["fate"] in FINAL and told.get("error") != "shut-out"
         request.is_over |= is_final and (way, request.way) != ("mqtt", "python-mqtt")

@@ -243,7 +243,7 @@ pub enum RecordedEvent {
     /// then takes its disk for sound, and counts toward a quorum.
     Unnoticed { station: StationId },
     /// That rollback was an image of its whole disk, and its clients send no dates. It may drop what it takes until its
-    /// next commit.
+    /// next commit of a whole run.
     Imaged { station: StationId },
     /// A station's latest wipe or rollback took its store alone. Its log's second copy has every input.
     LogKept { station: StationId },

@@ -41,7 +41,8 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     // The run before `first_run` may have been under way.
     let is_taken_by_image = losses.iter().any(|loss| {
         let mut since = (loss.struck.run + 1) as Run..first_run.saturating_sub(1);
-        loss.is_image && loss.back_at <= position && !since.any(|run| own.committed(run))
+        let has_recovered = |run| own.committed(run) && !own.troubles.contains(&(run as i64));
+        loss.is_image && loss.back_at <= position && !since.any(has_recovered)
     });
     if is_taken_by_image && matches!(input.fate, None | Some((_, ToldFate::Unknown))) {
         return Standing::AtRisk(first_run);

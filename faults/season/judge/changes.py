@@ -37,18 +37,33 @@ def judge_changes(record: Record, presence: Presence, verdict: Verdict) -> None:
             judge_shutting_out(record, change, verdict)
     for it in record.of_type["unchanged"]:
         verdict.figures["changes refused"] += 1
-        verdict.require(may_refuse(record, it), "commands", it["station"], it["at"], it["errors"])
+        verdict.require(may_refuse(presence, it), "commands", it["station"], it["at"], it["errors"])
     refused = (it for it in record.of_type["unchanged"] if not it.get("has_waited"))
     ended = {it["change"] for it in (*record.of_type["changed"], *refused)}
     lost = {it["of"]: it["at"] for it in record.of_type["dropped-change"] if it.get("has_lost")}
     for it in (it for it in record.of_type["changed"] if it["change"] in lost):
         may_lose = was_hindered(record, it["via"], it["since"], lost[it["change"]])
         verdict.require(may_lose, "in-force", None, it["at"], f"lost: {it}")
+    for it in lapsed(record):
+        runs = (run for run in range(it["first_run"], int(it["until"])) if run in record.epochs)
+        could_begin = [run for run in runs if not presence.needs_lost_disks(run, it["since"])]
+        verdict.require(
+            len(could_begin) < 3, "in-force", None, it["at"], f"{it['kind']} has lapsed"
+        )
     for it in record.of_type["changing"]:
         verdict.require(it["change"] in ended, "caught-up", None, it["at"], f"still waits: {it}")
     for it in record.changes:
         verdict.require(it["began"] < math.inf, "caught-up", None, it["at"], f"never began: {it}")
     judge_last_state(record, verdict)
+
+
+def lapsed(record: Record) -> list[Line]:
+    ends = {it["of"]: it["at"] for it in record.of_type["dropped-change"] if it.get("has_lapsed")}
+    return [
+        it | {"until": ends[it["change"]]}
+        for it in record.of_type["changed"]
+        if it["change"] in ends
+    ]
 
 
 def due_again(record: Record, change: Line, since: float) -> Line:
@@ -68,7 +83,7 @@ def judge_start(presence: Presence, change: Line, since: float, verdict: Verdict
     lost = {
         it for it in runs if it not in record.epochs or not presence.is_heard(change["via"], it)
     }
-    lost |= set(filter(presence.needs_lost_disks, runs))
+    lost |= {it for it in runs if presence.needs_lost_disks(it, since)}
     if not record.relays:
         # Hardware that it shuts out has no vote on it.
         others = {it: record.members.get(it, set()) - {change["station"]} for it in runs}
@@ -108,13 +123,21 @@ def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
             verdict.require(not is_out, "shut-out", id_of(machine), run, f"{machine} has read it")
 
 
-def may_refuse(record: Record, refusal: Line) -> bool:
+def may_refuse(presence: Presence, refusal: Line) -> bool:
     """The refusals of docs/fleet.md, each where the record shows its cause."""
-    at, errors = refusal["at"], refusal["errors"]
+    record, at, errors = presence.record, refusal["at"], refusal["errors"]
+    if refusal.get("is_rival") and "has seen no run commit" in errors:
+        return presence.needs_lost_disks(presence.played_before(int(at)), refusal["since"])
     earlier = [it for it in record.of_type["changed"] if it["t"] < refusal["t"]]
     if refusal.get("has_waited"):
         # The crew repeats these via another station.
-        is_held = "clock is held" in errors
+        is_held = (
+            "clock is held" in errors
+            or "has not begun at that station" in errors
+            and any(
+                it["first_run"] < at for it in earlier if it["epoch"] > record.epoch_in(int(at) - 1)
+            )
+        )
         if is_held or was_hindered(record, refusal["via"], refusal["since"] - 1, at):
             return True
     if "no run can commit this until" in errors:

@@ -11,9 +11,12 @@ def judge_fates(record: Record, verdict: Verdict) -> None:
     for request in record.of_type["request"]:
         station, key = request["station"], request["key"]
         finals = record.finals(key)
+        # An input that was vouched for needs an answer to that.
+        vouched = [it["t"] for it in record.of_type["vouched"] if it["key"] == key]
+        has_ended = any(it["t"] > max(vouched, default=0) for it in finals)
         can_end = not {station, request.get("to")} & record.off_for_good
         verdict.require(
-            bool(finals) or not can_end, "answered", station, request["at"], f"{key} is still open"
+            has_ended or not can_end, "answered", station, request["at"], f"{key} is still open"
         )
         verdict.figures[f"{request['kind']}s {finals[0]['fate'] if finals else 'open'}"] += 1
         for it in finals if request["kind"] == "input" else ():
@@ -92,9 +95,15 @@ def has_met_total(record: Record, correction: Line, answer: Line) -> bool:
 def may_want_date(record: Record, request: Line, answer: Line) -> bool:
     """A key that has no date, at a rover that may have had it and lost it."""
     station, at = request["station"], answer["at"]
+    if (
+        request.get("add", 0) < 0
+        and lacks_notes(record, request, answer)
+        and record.seasons_due_by(at)
+    ):
+        return True
     since = min(request["at"], record.season_of(request["at"] - 2))
     is_lost = record.gaps(station, request["at"], at) or record.lost_disks(station, since, at)
-    return bool(is_lost) and record.may_lack_date(request, at, 0)
+    return bool(is_lost) and record.cannot_vouch(request, at)
 
 
 def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
@@ -108,7 +117,7 @@ def may_doubt(record: Record, request: Line, answer: Line) -> bool:
         # Its date is the last that base camp had heard.
         dates = (it for it in record.of_type["date"] if it["t"] < request["t"])
         since = max((it["at"] for it in dates if it["station"] == station), default=0)
-    if record.may_lack_date(request, until, 0) and is_at_image(record, request):
+    if record.cannot_vouch(request, until) and record.is_at_image(request):
         return True
     if len(gaps := record.gaps(station, since, until)) != 1:
         return bool(gaps)
@@ -118,20 +127,6 @@ def may_doubt(record: Record, request: Line, answer: Line) -> bool:
     # Its client may not have asked between two recoveries.
     faults = record.faults_of("station", station, heard["at"], gaps[0]["until"])
     return any(it["kind"] not in ("cut", "full-disk", "sleep", *LOG_LOSSES) for it in faults)
-
-
-def is_at_image(record: Record, request: Line) -> bool:
-    """Whether it was sent between the start of an image and that station's next commit."""
-    images = (
-        it for it in record.gaps(request["station"], 0, request["at"]) if it["kind"] == "image"
-    )
-    return any(
-        not any(
-            it["until"] <= run <= request["at"] - 1 and it["machine"] in machines
-            for run, machines in record.commits.items()
-        )
-        for it in images
-    )
 
 
 def last_heard(record: Record, request: Line, answer: Line, gap: Line) -> Line | None:

@@ -185,12 +185,15 @@ class Presence:
     def played_before(self, run: int) -> int:
         return next(it for it in range(run - 1, 0, -1) if not self.record.rests_in(it))
 
-    def needs_lost_disks(self, run: int) -> bool:
-        """Whether the relays that are up, and hold what they last voted for, are no quorum."""
+    def needs_lost_disks(self, run: int, since: float) -> bool:
+        """Whether the relays that are up, and have held all that they voted for since then, are no quorum."""
         up = (
             it for it in self.switched_on(run) & self.record.relays if not self.faults_in(it, run)
         )
-        sound = {id_of(it) for it in up if not self.has_lost(it, run, STORE_LOSSES)}
+        runs = range(self.played_before(int(since)), run + 1)
+        sound = {
+            id_of(it) for it in up if not any(self.has_lost(it, at, STORE_LOSSES) for at in runs)
+        }
         voters = self.recent_voters(run) if self.record.relays else []
         return any(len(it & sound) < quorum_of(len(it)) for it in voters)
 

@@ -55,7 +55,10 @@ def window(record: Record, request: Line, answers: list[Line]) -> Input:
         if is_acknowledged:
             runs = (run for run, members in record.members.items() if station in members)
             due = next((it for it in runs if it >= int(first_run)), math.inf)
-            if not record.gaps(station, request["at"], due + 1):
+            may_be_dropped = record.cannot_vouch(request, answer["at"]) and record.is_at_image(
+                request
+            )
+            if not record.gaps(station, request["at"], due + 1) and not may_be_dropped:
                 earliest, latest = max(earliest, int(first_run)), min(latest, due)
         if answer["fate"] == "counted":
             earliest = max(earliest, earliest_meant(record, request, answer))
