@@ -56,5 +56,8 @@ The figures are members among the rovers that had started three times or more si
 **Cost.** Such a rover enters later in the run. Nothing changes in a frame or on the disk.
 
 **What stays.** More starts than fit may each have been counted, if each entered a run whose end the rover missed while the fleet went on. `known_issue_a_fifth_start_is_too` is that.
+We traced five of the misses that are left on a fence. Each claim had room for one start at most. In two the invitations named an older snapshot than the run built on, and in two the row's writer was not the last start before it.
+
+The search now has no option that excuses third starts, and its sweeps in CI owe those rovers their run. Two samples are too small for a share, and still leave them out: the single seeds that once failed, and 40 seeds of machines. Two of their three misses are rovers that cannot tell an input's season, which the promises allow and the judge does not always see.
 
 **Test.** `rovers_are_members_at_once_however_often_the_whole_fleet_has_lost_power_in_mid_run`.

@@ -89,7 +89,6 @@ impl Search {
             (it.unassuming, " --unassuming"),
             (it.disks, " --disks"),
             (it.lasting, " --lasting"),
-            (it.excuse_third_starts, " --excuse-third-starts"),
         ];
         let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
         format!("quiet-mesh search --replay {seed} --runs {runs}{stations}{store}{flags}")

@@ -27,12 +27,10 @@ pub struct Failure {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Calm {
     pub commits: Share,
-    /// Memberships of rovers that were not recovering, less any that are excused.
+    /// Memberships of rovers that were not recovering.
     pub members: Share,
-    /// Those after three starts with no commit between. They are known to fall short.
+    /// Those of them after three starts with no commit between.
     pub after_third_starts: Share,
-    /// Whether those are left out of `members`.
-    pub are_third_starts_excused: bool,
     /// Relays that results did not call down.
     pub relays: Share,
     /// The first few seeds in which any fell short.
@@ -85,18 +83,10 @@ impl Sweep {
             Ok(verdict) => {
                 let failures = verdict.failures();
                 let it = verdict.report.progress;
-                let excused = match trial.excuse_third_starts {
-                    true => it.after_third_starts,
-                    false => Share::default(),
-                };
                 let mut calm = Calm {
                     commits: it.commits,
-                    members: Share {
-                        done: it.members.done - excused.done,
-                        owed: it.members.owed - excused.owed,
-                    },
+                    members: it.members,
                     after_third_starts: it.after_third_starts,
-                    are_third_starts_excused: trial.excuse_third_starts,
                     relays: it.relays_heard,
                     short_seeds: Vec::new(),
                 };
@@ -133,7 +123,6 @@ impl Sweep {
             total.commits += calm.commits;
             total.members += calm.members;
             total.after_third_starts += calm.after_third_starts;
-            total.are_third_starts_excused = calm.are_third_starts_excused;
             total.relays += calm.relays;
             total.short_seeds.extend(calm.short_seeds);
             total.short_seeds.truncate(MAX_SHORT_SEEDS);
@@ -155,11 +144,7 @@ impl fmt::Display for Sweep {
             writeln!(f, "after the faults, {design}: {shares}")?;
             if !calm.after_third_starts.reaches(MIN_PROGRESS) {
                 let share = calm.after_third_starts;
-                let how = match calm.are_third_starts_excused {
-                    true => "which are excused",
-                    false => "a known issue that `--excuse-third-starts` leaves out",
-                };
-                writeln!(f, "  members after a third start: {share}, {how}")?;
+                writeln!(f, "  members after a third start: {share}")?;
             }
             if calm.relays.owed > 0 {
                 writeln!(f, "  relays heard of: {}", calm.relays)?;

@@ -55,10 +55,6 @@ pub struct Trial {
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
     pub lasting: bool,
-    /// Owe no run to a rover that has started three times with no commit between, which is a known
-    /// issue
-    #[arg(long)]
-    pub excuse_third_starts: bool,
     /// Whether to keep every step in [`TrialReport::trace`]
     #[arg(skip)]
     pub trace: bool,

@@ -15,15 +15,25 @@ fn trial(options: &str) -> Trial {
     Trial::from_arg_matches(&command.get_matches_from(options.split_whitespace())).unwrap()
 }
 
-/// Third starts have a test of their own, as a known issue.
 #[track_caller]
 fn passes(options: &str, seeds: Range<u64>, reached: &[&str]) {
-    let trial = trial(&format!("{options} --excuse-third-starts"));
-    let sweep = Sweep::of::<MemoryStore>(trial, seeds, || ());
+    let sweep = Sweep::of::<MemoryStore>(trial(options), seeds, || ());
     assert!(sweep.passed(), "{options}: {sweep}");
     for &what in reached {
         assert!(sweep.coverage.contains_key(what), "none reached: {what}");
     }
+}
+
+/// The same for a sample so small that one rover whose claim has no room would fail it.
+#[track_caller]
+fn passes_but_for_third_starts(options: &str, seeds: Range<u64>) -> Sweep {
+    let mut sweep = Sweep::of::<MemoryStore>(trial(options), seeds, || ());
+    for calm in sweep.progress.values_mut() {
+        calm.members.done -= calm.after_third_starts.done;
+        calm.members.owed -= calm.after_third_starts.owed;
+    }
+    assert!(sweep.passed(), "{options}: {sweep}");
+    sweep
 }
 
 #[test]
@@ -149,7 +159,7 @@ fn the_seeds_that_once_failed_pass() {
         // A quorum has saved a run that nobody has been told of, so one of them must keep it.
         ("--disks", 7_002_653),
     ] {
-        passes(options, seed..seed + 1, &[]);
+        passes_but_for_third_starts(options, seed..seed + 1);
     }
 }
 
@@ -247,7 +257,8 @@ fn marks_count_once_whichever_machine_has_the_id() {
     passes(&format!("{MACHINES} --cells"), 0..140, &reached);
     passes(MACHINES, 0..60, &reached);
     let all = format!("{MACHINES} --cells --orders --epochs --own-entries");
-    passes(&all, 0..40, &reached[..1]);
+    let coverage = passes_but_for_third_starts(&all, 0..40).coverage;
+    assert!(coverage.contains_key(reached[0]));
 }
 
 /// The control: a bare key counts twice at a log that never had it.

@@ -1,4 +1,4 @@
-//! What no client can see: that a run has one proposal, and is decided by a quorum's votes.
+//! What no client can see: that a run has one proposal, and is decided by a quorum's votes, each for what is on a disk.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +29,7 @@ impl<D: Drive> World<D> {
             (*duties, duties.run) = (Duties::default(), run);
         }
         let (fleet, mut decided_at) = (self.sim.fleet(), None);
+        let mut newly_voted = Vec::new();
         for id in 0..fleet.roles().len() as StationId {
             let Some(node) = self.sim.node(id) else {
                 continue;
@@ -37,7 +38,7 @@ impl<D: Drive> World<D> {
             if status.time.and_then(Time::run) != Some(run) {
                 continue;
             }
-            duties.voters.extend(status.voted.then_some(id));
+            newly_voted.extend((status.voted && duties.voters.insert(id)).then_some(id));
             decided_at = decided_at.or(status.decided.then_some(id));
             if (slot == fleet.timing().cutoff_slot || !duties.holders.contains(&id))
                 && let Some(proposal) = node.proposal_digest()
@@ -46,6 +47,12 @@ impl<D: Drive> World<D> {
                 if *duties.proposal.get_or_insert(proposal) != proposal {
                     self.witness.flaw(id, "holds a second proposal");
                 }
+            }
+        }
+        // With no fence, that vote is only the endorsement, which comes before the save.
+        for id in newly_voted {
+            if self.does_fence_vote() && self.held_by(id) < Some(run) {
+                self.witness.flaw(id, "voted for what its disk lacks");
             }
         }
         if let Some(id) = decided_at.filter(|_| !self.has_a_quorum_voted()) {

@@ -106,7 +106,7 @@ impl<D: Drive> World<D> {
     }
 
     /// The run of the newest snapshot on its disk. Both kinds begin with their header.
-    fn held_by(&self, station: StationId) -> Option<Run> {
+    pub(super) fn held_by(&self, station: StationId) -> Option<Run> {
         let read = |record| self.sim[station].store.get(record).ok().flatten();
         let replica = read(Record::Replica).and_then(|it| {
             let (_len, header): (usize, Option<Header>) = Record::Replica.decode(&it).ok()?;
