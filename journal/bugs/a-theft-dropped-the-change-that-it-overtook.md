@@ -12,4 +12,4 @@
 
 **What stays.** With `--no-wait` nobody is there to sign, and another copy's change or one from `provision` has no command here. The theft then says that the change is dropped, as before.
 
-**Test.** `a_theft_signs_the_change_that_it_has_overtaken_again_…`.
+**Tests.** `a_theft_signs_the_change_that_it_has_overtaken_again_…`. `known_issue_so_does_a_theft_that_does_not_wait` is the rest.

@@ -259,6 +259,31 @@ fn a_theft_on_one_side_of_a_break_and_a_rival_on_the_other_end_in_one_epoch() {
     fleet.play_until(8..20, |run| fleet.result(east, run)["count"] == 15);
 }
 
+/// Forces the vote on the small side, and returns the forced epoch's first run.
+fn force_the_east(fleet: &Fleet) -> u64 {
+    let stations = fleet.scenario().stations;
+    let x_m = |&id: &usize| stations[id].place.x_m as i64;
+    let relay = (16..stations.len()).max_by_key(x_m).unwrap();
+    let line = format!("fleet force fleet --via fleet/station-{relay}");
+    let forced = crate::common::json(fleet.dir(), &line);
+    forced["first_run"].as_u64().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the run has two results")]
+fn known_issue_a_vote_that_is_forced_beside_a_quorum_gives_no_run_two_results() {
+    let (fleet, _, east) = broken();
+    let stations = fleet.scenario().stations;
+    let west = (0..16).min_by_key(|&id| stations[id].place.x_m as i64);
+    let run = force_the_east(&fleet) + 1;
+    fleet.play(4..=run);
+    let [west, east] = [west.unwrap(), east].map(|id| fleet.result(id, run));
+    assert!(
+        west.is_null() || east.is_null() || west == east,
+        "the run has two results"
+    );
+}
+
 #[test]
 fn a_vote_that_is_forced_beside_a_quorum_raises_an_alarm_as_the_sides_meet() {
     for is_west_off in [false, true] {
@@ -270,12 +295,8 @@ fn a_vote_that_is_forced_beside_a_quorum_raises_an_alarm_as_the_sides_meet() {
         fleet.run(&format!("submit fleet/station-{} --add 5", western[0]));
         fleet.play_through(4);
         (fleet.stations).retain(|id, _| !is_west_off || eastern.contains(id));
-        let force = format!(
-            "fleet force fleet --via fleet/station-{}",
-            eastern[eastern.len() - 1]
-        );
-        let first_run = crate::common::json(fleet.dir(), &force)["first_run"].as_u64();
-        let (first_run, last_run) = (first_run.unwrap(), first_run.unwrap() + 1);
+        let first_run = force_the_east(&fleet);
+        let last_run = first_run + 1;
         fleet.play(5..=last_run);
         fleet.run("steer air heal");
         (western.iter().filter(|_| is_west_off)).for_each(|&id| fleet.start_station(id));

@@ -8,10 +8,10 @@ use quiet_mesh_testing::wait_until;
 use crate::common::process::Process;
 use crate::common::run;
 use crate::field::{VIA, in_a_dense_field, in_the_field};
-use crate::fleet::ROVERS;
+use crate::fleet::{Fleet, ROVERS};
 
-#[test]
-fn a_theft_behind_a_deferred_replacement_names_the_way_on_and_that_shuts_the_thief_out() {
+/// Returns the run that named it, too. Two more have been played.
+fn with_a_deferred_replacement() -> (Fleet, u64) {
     let mut fleet = in_a_dense_field();
     // One more than a quorum is up. The replacement shuts one out, and another dies before its vote.
     let last = ROVERS + fleet.status(0)["quorum"].as_u64().unwrap() as usize;
@@ -24,7 +24,23 @@ fn a_theft_behind_a_deferred_replacement_names_the_way_on_and_that_shuts_the_thi
     fleet.stations.remove(&last);
     fleet.play(named_in..=named_in + 2);
     assert_eq!(fleet.result(3, named_in + 2)["season_sum"], 255);
+    (fleet, named_in)
+}
 
+#[test]
+#[should_panic(expected = "the thief is counted")]
+fn known_issue_a_theft_behind_a_deferred_replacement_needs_no_force() {
+    let (fleet, named_in) = with_a_deferred_replacement();
+    let _theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    wait_until(|| fleet.dir.read("log").contains("say `fleet force`"));
+    fleet.play(named_in + 3..=named_in + 8);
+    let result = fleet.result(0, named_in + 8);
+    assert_eq!(result["sum"], 255 - 8, "the thief is counted");
+}
+
+#[test]
+fn a_theft_behind_a_deferred_replacement_names_the_way_on_and_that_shuts_the_thief_out() {
+    let (fleet, named_in) = with_a_deferred_replacement();
     let _theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
     wait_until(|| fleet.dir.read("log").contains("say `fleet force`"));
     let line = format!("fleet force fleet --via fleet/station-{ROVERS}");

@@ -69,6 +69,33 @@ fn a_rover_that_is_away_as_a_rest_ends_learns_and_streams_every_run() {
     wait_until(read);
 }
 
+/// Too few relays save the proposal that names the change, and the others are back only after its last run.
+#[test]
+#[should_panic(expected = "it takes the run for a rest")]
+fn known_issue_it_learns_a_run_that_commits_a_longer_period_late() {
+    let mut fleet = crate::field::in_the_field();
+    fleet.stations.remove(&AWAY);
+    fleet.change_scenario(|it| it.class.period_s = 600 * 4);
+    let named_in = fleet.change("apply fleet mesh")["first_run"]
+        .as_u64()
+        .unwrap()
+        - 1;
+    let late = fleet.roster("fleet/epoch-1").last_run.unwrap() / 4 * 4 + 9;
+    fleet.play(2..=named_in - 1);
+    fleet.play_to_phase(named_in, quiet_mesh_core::PhaseKind::Spread);
+    let quorum = fleet.status(0)["quorum"].as_u64().unwrap() as usize;
+    let off = fleet.stations.split_off(&(ROVERS + quorum - 1));
+    let off = Vec::from_iter(off.into_keys());
+    fleet.play(named_in..=late - 1);
+    off.into_iter().for_each(|id| fleet.start_station(id));
+    let last = fleet.play_runs(4, late, 2)[1];
+    assert!(fleet.has_result(0, late));
+    fleet.start_station(AWAY);
+    let last = fleet.play_runs(4, last, 8)[7];
+    assert!(!fleet.result(AWAY, last).is_null());
+    assert!(fleet.has_result(AWAY, late), "it takes the run for a rest");
+}
+
 #[test]
 fn a_rover_and_a_relay_that_have_missed_the_end_of_a_rest_take_part_in_their_first_run_back() {
     let mut fleet = crate::field::in_the_field();

@@ -102,6 +102,15 @@ fn a_theft_races_no_change_that_another_station_is_about_to_hand_in() {
 }
 
 #[test]
+#[should_panic(expected = "the theft is slow")]
+fn known_issue_such_a_theft_takes_three_runs() {
+    let fleet = in_the_field();
+    fleet.run("fleet replace fleet 4 --via fleet/station-1");
+    let (theft, _) = fleet.change_while_playing(2, "stolen fleet 3 --no-wait");
+    assert!(theft["first_run"] == 4, "the theft is slow");
+}
+
+#[test]
 fn nor_one_that_has_spread_late() {
     let fleet = in_the_field();
     fleet.run("fleet stolen fleet 4 --via fleet/station-1 --no-wait");
@@ -244,6 +253,18 @@ fn a_theft_signs_the_change_that_it_has_overtaken_again_and_that_is_made_once() 
             "{said}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the change is dropped")]
+fn known_issue_so_does_a_theft_that_does_not_wait() {
+    let fleet = in_the_field();
+    fleet.change("season fleet");
+    fleet.change("stolen fleet 3");
+    fleet.play(2..=8);
+    assert_eq!(fleet.result(0, 8)["count"], 7);
+    let season = fleet.change("status fleet")["season"].take();
+    assert_eq!(season, 1, "the change is dropped");
 }
 
 #[test]

@@ -355,3 +355,14 @@ fn every_guard_of_a_remnant_spreads_an_announcement_in_two_runs() {
         assert!(is_in_time, "a guard is late: {seed}, {dead}: {runs:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a guard is late")]
+fn known_issue_each_spreads_it_in_one() {
+    for (seed, dead) in (1..=4).flat_map(|seed| [10, 12, 14].map(|dead| (seed, dead))) {
+        let mut scenario = generate::fenced_canyon(4, 1_600.0, seed);
+        generate::scatter(&mut scenario, 1, seed);
+        let runs = runs_past_a_dead_end(&scenario, dead, 1);
+        assert!(runs.iter().all(|&it| it == Some(1)), "a guard is late");
+    }
+}

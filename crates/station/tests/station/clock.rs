@@ -71,6 +71,15 @@ fn a_leap_of_the_clock_burns_no_key_until_the_clock_has_kept_time_from_there() {
 }
 
 #[test]
+#[should_panic(expected = "it sits the run out")]
+fn known_issue_a_station_that_was_off_for_months_plays_its_first_run() {
+    let (mut site, script) = Script::start(&rovers(3));
+    script.start_run(5).unwrap();
+    site.start_stations([0]);
+    assert!(script.start_run(9_000).is_some(), "it sits the run out");
+}
+
+#[test]
 fn an_absurd_clock_does_not_end_an_epoch() {
     let mut site = Site::provision(&rovers(3));
     let out = provision_next(&mut site, 3, 10, &[]);

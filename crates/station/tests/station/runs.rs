@@ -218,8 +218,19 @@ fn a_store_that_was_put_back_counts_by_its_mark_and_not_without() {
     assert!(three_commit_after(1, put_back));
     assert!(!three_commit_after(1, |site| {
         put_back(site);
-        std::fs::remove_file(site.folder(0).path().join("identity/mark")).unwrap();
+        lose_mark(site);
     }));
+}
+
+fn lose_mark(site: &Site) {
+    std::fs::remove_file(site.folder(0).path().join("identity/mark")).unwrap();
+}
+
+/// Its store could be a backup, and nothing is left to show that it is none.
+#[test]
+#[should_panic(expected = "runs wait")]
+fn known_issue_a_voter_that_has_lost_only_its_mark_counts() {
+    assert!(three_commit_after(1, lose_mark), "runs wait");
 }
 
 /// Three votes have left the latest mark in the odd pages.
