@@ -240,6 +240,9 @@ class Crew:
             if code == 0:
                 return await self.carry_out(change, json.loads(out.splitlines()[-1]))
             site.note("unchanged", **change, errors=errors)
+            if "has seen no run commit" in errors and change["kind"] != "stolen":
+                # It may yet begin, or lapse.
+                await self.carry_out(change, json.loads(out.splitlines()[-1]))
             # Any later change would carry a theft that is listed, so the crew sees that through.
             while "is listed as stolen" in errors:
                 await site.stepped.wait()

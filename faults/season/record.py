@@ -149,6 +149,12 @@ class Record:
         kept = (it for it in told if it["change"] not in dropped)
         return [it | {"began": began(it)} for it in kept]
 
+    @cached_property
+    def void_hardware(self) -> set[str]:
+        """That of the changes which never began."""
+        made = {name for it in self.of_type["changed"] for name in it["hardware"]}
+        return made.difference(*(it["hardware"] for it in self.changes))
+
     @remembered
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""

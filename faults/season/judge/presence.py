@@ -17,7 +17,10 @@ class Presence:
         self.record = record
         self.faults: dict[str, list[Line]] = defaultdict(list)
         for it in (it for it in record.faults if it["target"] == "station" and it["kind"] != "off"):
-            self.faults[it["machine"]].append(it)
+            # The channel cuts an id off, whatever hardware has it.
+            alike = {on["machine"] for on in record.of_type["on"] if on["station"] == it["station"]}
+            for machine in alike if it["kind"] == "cut" else [it["machine"]]:
+                self.faults[machine].append(it)
         self.switches = [it for it in record.lines if it["type"] in ("on", "off")]
 
     @remembered
@@ -30,6 +33,7 @@ class Presence:
         """The hardware that was on for the whole run, and that no change was due to shut out."""
         last = {it["machine"]: it for it in self.switches if it["at"] < run + 1}
         on = {name for name, it in last.items() if it["type"] == "on" and it["at"] <= run}
+        on -= self.record.void_hardware
         for change in self.record.changes:
             if change["first_run"] <= run:
                 old = (it for it in on if epoch_of(it) < change["epoch"])

@@ -2,7 +2,7 @@
 
 from ...log import Line
 from ...verdict import Verdict
-from ..record import STORE_LOSSES, Record
+from ..record import STORE_LOSSES, Record, id_of
 
 
 def judge_runs(record: Record, verdict: Verdict) -> None:
@@ -13,7 +13,8 @@ def judge_runs(record: Record, verdict: Verdict) -> None:
         faults = record.faults_of("gateway", None, started.get(it["process"], 0), it["at"])
         started[it["process"]] = it["at"]
         full = {f"{fault['machine']}-gateway" for fault in faults if fault["kind"] == "full-disk"}
-        verdict.require(it["process"] in full, "stays-up", None, it["at"], f"{it['process']} ended")
+        may_end = it["process"] in full or awaits_new_keys(record, it)
+        verdict.require(may_end, "stays-up", None, it["at"], f"{it['process']} ended")
     for report, decision in record.tellings():
         is_agreed = decision == record.decisions[report["run"]]
         verdict.require(is_agreed, "agreement", report["station"], report["run"], "other result")
@@ -34,6 +35,14 @@ def judge_runs(record: Record, verdict: Verdict) -> None:
         sums = sum(tallies.get(it, 0) for it in members), sum(tallies.values())
         is_exact = (result["sum"], result["season_sum"]) == sums
         verdict.require(is_exact, "exact", None, run, f"the rows add up to {sums}")
+
+
+def awaits_new_keys(record: Record, end: Line) -> bool:
+    """A gateway stops if it has the camp key of an epoch by hand that its station has yet to begin."""
+    machine = end["process"].removesuffix("-gateway")
+    rounds = (it["first_run"] for it in record.changes if it["kind"] == "by-hand")
+    away = (it for run in rounds for it in record.faults_of("station", id_of(machine), run, run))
+    return machine != end["process"] and any(it["at"] < end["at"] <= it["until"] + 2 for it in away)
 
 
 def filled(rows: Line) -> list[Line]:

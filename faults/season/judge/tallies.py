@@ -52,7 +52,7 @@ def window(record: Record, request: Line, answers: list[Line]) -> Input:
     earliest, latest = float(math.ceil(request["at"])), math.inf
     for answer in answers:
         first_run, is_acknowledged, _ = answer.get("receipt", "").partition("-")
-        if is_acknowledged:
+        if is_acknowledged and answer["fate"] != "unknown":
             runs = (run for run, members in record.members.items() if station in members)
             due = next((it for it in runs if it >= int(first_run)), math.inf)
             may_be_dropped = record.cannot_vouch(request, answer["at"]) and record.is_at_image(
