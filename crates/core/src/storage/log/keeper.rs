@@ -15,6 +15,7 @@ use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
 use crate::basics::IS_SMALL;
 use crate::snapshot::claim::{self, Basis, Claim, draw_salt, named, next_salt};
+use crate::snapshot::rows::RowSalt;
 use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
@@ -208,11 +209,11 @@ impl Keeper {
 
     /// Those that may have written its row, for all that the `snapshot` says, from the latest back.
     pub fn earlier_starts(&self, snapshot: &Snapshot, committed: Option<Run>) -> Vec<EarlierStart> {
-        // A log that has no commit to begin from names none, or it would match any claim with that salt.
-        let is_owner = matches!(self.standing, Standing::Owner(..));
-        if is_owner || committed.is_none() && !self.log.is_new {
+        if matches!(self.standing, Standing::Owner(..)) {
             return Vec::new();
         }
+        // With no commit to begin from, a name fits that salt's rows of any age. A narrow one could be another log's.
+        let may_name = |salt| committed.is_some() || self.log.is_new || !RowSalt::of(salt).is_narrow();
         let (row, mut starts) = (snapshot.row(self.id).name, Vec::<EarlierStart>::new());
         let may_count = |it: &&Stint| {
             (Some(it.last) > snapshot.run() || it.wrote(row)) && it.first >= self.named_from()
@@ -227,7 +228,7 @@ impl Keeper {
             match (writer, starts.last_mut()) {
                 // A start has a stint for each epoch.
                 (Writer::Claim(salt), Some(later)) if later.salt == salt => later.first = first,
-                (Writer::Claim(salt), _) if writer != self.standing.writer() => {
+                (Writer::Claim(salt), _) if writer != self.standing.writer() && may_name(salt) => {
                     starts.push(EarlierStart { salt, first, last })
                 }
                 _ => {}
