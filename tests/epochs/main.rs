@@ -27,6 +27,7 @@ mod periods;
 mod refusals;
 mod repeats;
 mod reports;
+mod restarts;
 mod restore;
 mod rests;
 mod rivals;

@@ -22,7 +22,7 @@ pub(super) fn plan(via: &Via) -> Result<(Vec<StationId>, Vec<String>)> {
         "a rover may be unable to hand this in: give --via one of the fixed stations that are left"
     );
     let (heard, unheard) = via.fixed_stations().context(
-        "that station heard no fence in its last run: give --via one among the relays that are left",
+        "that station heard no fence in its last run. If it has just started, repeat this after its next whole run, or else give --via another of the relays that are left",
     )?;
     let since = match via.status.last_commit {
         Some(it) => format!("That station last saw run {} commit.", it.run),

@@ -14,7 +14,7 @@ use super::request;
 use super::step::{Look, Step, can_be_beaten};
 use super::thefts::Thefts;
 use super::via::{Footing, Via};
-use super::waiting::{RUNS_AWAITED, await_commit, await_run, await_turn};
+use super::waiting::{RUNS_AWAITED, await_commit, await_roll_call, await_run, await_turn};
 
 /// A station that refuses a change more often than this has more than a rival in the way.
 const MOST_RETRIES: u32 = 3;
@@ -61,6 +61,9 @@ fn pursue(
     let (mut signed, mut told) = (Vec::new(), Vec::new());
     let (mut retries, mut unsettled_runs, mut has_waited) = (0, 0, false);
     let mut passed_over = None;
+    if matches!(change, Change::Force { .. }) && !change.target().dry_run {
+        await_roll_call(change.target(), folders, catalog)?;
+    }
     loop {
         let target = change.target();
         let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;

@@ -5,14 +5,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{Client, Status};
-use quiet_mesh_core::Run;
-use quiet_mesh_station::{Roster, epochs_held};
+use quiet_mesh_core::{Catalog, Run};
+use quiet_mesh_station::{OperatorFolders, Roster, epochs_held};
 
 use super::field::{Change, Target};
 use super::via::{Via, has_outlived, held_up};
 
 /// A wait ends in failure so many runs after the one that should have ended it.
 pub(super) const RUNS_AWAITED: Run = 6;
+
+/// A start in mid-run sees so many deadlines before it has played a run from its roll call on.
+const RUNS_TO_A_WHOLE_ONE: Run = 2;
 
 /// Without `--wait`, a command waits for no change that is more runs away than the longest takes to spread.
 const RUNS_AHEAD: Run = 40;
@@ -81,6 +84,23 @@ pub(super) fn await_run(via: &Via, target: &Target) -> Result<()> {
     watch(via, target, &why, |it| {
         Ok(played(it.last_run) > played(last) || it.epoch != via.status.epoch)
     })
+}
+
+/// Gives a relay that has just started the time to hear who is left of its fence. That takes a whole run.
+pub(super) fn await_roll_call(
+    target: &Target,
+    folders: &OperatorFolders,
+    catalog: &Catalog,
+) -> Result<()> {
+    for _ in 0..RUNS_TO_A_WHOLE_ONE {
+        let via = Via::open(target.via(), folders, catalog)?;
+        let is_fixed = via.parent.roster.fleet(catalog)?.index_of(via.status.station).is_some();
+        if !is_fixed || via.pending.is_some() || via.fixed_stations().is_some() {
+            break;
+        }
+        await_run(&via, target)?;
+    }
+    Ok(())
 }
 
 /// Returns once the `other` change is no longer under way at the station. A theft also stops, and returns true,
