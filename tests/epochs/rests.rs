@@ -35,6 +35,26 @@ impl Fleet {
 }
 
 #[test]
+fn a_rover_that_restarts_after_the_late_commit_of_a_rest_keeps_that_run() {
+    let mut fleet = crate::field::in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = 600 * 8);
+    let first_run = fleet.change("apply fleet mesh")["first_run"].as_u64().unwrap();
+    let relays = ROVERS..fleet.stations.len();
+    fleet.stations.retain(|&id, _| id < ROVERS);
+    fleet.play(2..=first_run - 1);
+    relays.for_each(|id| fleet.start_station(id));
+    let run = fleet.play_until(first_run..first_run + 6, |run| {
+        fleet.result(0, run);
+        fleet.status(0)["last_commit"]["command"].is_object()
+    });
+    assert!(run % 8 != 0 && fleet.has_result(0, run));
+    fleet.await_epoch(0, 1);
+    fleet.restart(0);
+    fleet.play_runs(8, run, 1);
+    assert!(fleet.has_result(0, run));
+}
+
+#[test]
 fn a_rover_that_is_away_as_a_rest_ends_learns_and_streams_every_run() {
     let fleet = Fleet::huddled();
     let last = fleet.play_every(4, 0);

@@ -16,7 +16,9 @@ impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
         self.sit_out_if_unsure(run, slot, before);
         self.close();
-        self.note_rests(run);
+        // A run that was under way before this reading may be the one that has committed the epoch.
+        let is_late = slot > 0 && before.is_none() || slot >= self.fleet.timing().cutoff_slot;
+        self.note_rests(run + Run::from(is_late));
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
             let missed =
                 before.next_run()..run + Run::from(slot >= self.fleet.timing().cutoff_slot);
