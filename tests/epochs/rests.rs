@@ -38,7 +38,9 @@ impl Fleet {
 fn a_rover_that_restarts_after_the_late_commit_of_a_rest_keeps_that_run() {
     let mut fleet = crate::field::in_the_field();
     fleet.change_scenario(|it| it.class.period_s = 600 * 8);
-    let first_run = fleet.change("apply fleet mesh")["first_run"].as_u64().unwrap();
+    let first_run = fleet.change("apply fleet mesh")["first_run"]
+        .as_u64()
+        .unwrap();
     let relays = ROVERS..fleet.stations.len();
     fleet.stations.retain(|&id, _| id < ROVERS);
     fleet.play(2..=first_run - 1);
@@ -47,7 +49,7 @@ fn a_rover_that_restarts_after_the_late_commit_of_a_rest_keeps_that_run() {
         fleet.result(0, run);
         fleet.status(0)["last_commit"]["command"].is_object()
     });
-    assert!(run % 8 != 0 && fleet.has_result(0, run));
+    assert!(!run.is_multiple_of(8) && fleet.has_result(0, run));
     fleet.await_epoch(0, 1);
     fleet.restart(0);
     fleet.play_runs(8, run, 1);

@@ -94,7 +94,12 @@ pub(super) fn await_roll_call(
 ) -> Result<()> {
     for _ in 0..RUNS_TO_A_WHOLE_ONE {
         let via = Via::open(target.via(), folders, catalog)?;
-        let is_fixed = via.parent.roster.fleet(catalog)?.index_of(via.status.station).is_some();
+        let is_fixed = via
+            .parent
+            .roster
+            .fleet(catalog)?
+            .index_of(via.status.station)
+            .is_some();
         if !is_fixed || via.pending.is_some() || via.fixed_stations().is_some() {
             break;
         }

@@ -213,7 +213,8 @@ impl Keeper {
             return Vec::new();
         }
         // With no commit to begin from, a name fits that salt's rows of any age. A narrow one could be another log's.
-        let may_name = |salt| committed.is_some() || self.log.is_new || !RowSalt::of(salt).is_narrow();
+        let may_name =
+            |salt| committed.is_some() || self.log.is_new || !RowSalt::of(salt).is_narrow();
         let (row, mut starts) = (snapshot.row(self.id).name, Vec::<EarlierStart>::new());
         let may_count = |it: &&Stint| {
             (Some(it.last) > snapshot.run() || it.wrote(row)) && it.first >= self.named_from()
