@@ -34,8 +34,9 @@ impl Camp {
                 .unwrap();
             assert_eq!(heard.camp, key.public());
             for window in heard.windows {
+                assert!(window.form.has_keys);
                 let answers = window.reports.iter().map(|sealed| {
-                    let report = key.open(sealed).unwrap();
+                    let report = key.open(sealed, &window.form).unwrap();
                     let taken = self
                         .assemblers
                         .entry(report.station)
@@ -47,7 +48,8 @@ impl Camp {
                     self.conditions.insert(report.station, report.condition);
                     taken.answer
                 });
-                let answers = Acknowledgement::new(&key, (window.run, 0), answers);
+                let answers =
+                    Acknowledgement::new((&key, 0), (window.form.clone(), 0), None, answers);
                 fleet.client(0).acknowledge(&answers).unwrap();
                 self.next_window = window.run + 1;
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quiet_mesh_core::Run;
-use quiet_mesh_core::reports::{Acknowledgement, RecordFate};
+use quiet_mesh_core::reports::{Acknowledgement, Form, RecordFate};
 use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -80,6 +80,8 @@ pub struct Window {
     /// They are sealed, and in no rover's order.
     #[serde(serialize_with = "encode_each", deserialize_with = "decode_each")]
     pub reports: Vec<Vec<u8>>,
+    /// What it takes to open and answer them.
+    pub form: Form,
 }
 
 fn encode<S: Serializer>(bytes: &impl AsRef<[u8]>, to: S) -> Result<S::Ok, S::Error> {

@@ -55,12 +55,17 @@ pub(crate) fn receive(gateway: &Gateway, key: &CampKey) -> Result<()> {
             {
                 continue;
             }
-            let reports = Vec::from_iter(window.reports.iter().filter_map(|it| key.open(it)));
+            let reports = Vec::from_iter(
+                window
+                    .reports
+                    .iter()
+                    .filter_map(|it| key.open(it, &window.form)),
+            );
             let answers = history.add_window(status.station, window.run, &reports)?;
             let nonce = uuid::Uuid::new_v4().as_u128() as u32;
-            let acknowledgement = Acknowledgement::after_backup(
-                key,
-                (window.run, nonce),
+            let acknowledgement = Acknowledgement::new(
+                (key, status.station),
+                (window.form, nonce),
                 history.backed_up()?,
                 answers,
             );

@@ -1,15 +1,17 @@
-//! Base camp's answers. They travel in the place of its own rover's report, at two bits a rover.
+//! Base camp's answers. They travel in the place of its own rover's report, at two bits a rover, under its signature.
 
-use alloc::string::String;
 use alloc::vec::Vec;
 
-use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::sealed::{CampKey, Report, Secret};
 use crate::fleet::hash;
-use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN, ROVERS_A_PAGE};
-use crate::{Fleet, Run, StationId};
+use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN};
+use crate::{Fleet, Run, StationId, TAG_LEN};
+
+/// After so many windows the pages skip a turn, so that a rover which is on at one hour of each day meets its own.
+const WINDOWS_IN_STEP: Run = 61;
 
 /// The nonce shares four bytes with the age of the last backup, in windows.
 const NONCE_BITS: u32 = 24;
@@ -35,21 +37,59 @@ pub struct Answer {
     secret: Secret,
 }
 
+/// What a gateway must know of the fleet to read one window, and to answer it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Form {
+    /// That window's.
+    pub run: Run,
+    /// Whether every rover has a [key of its own](super::ReportKey).
+    pub has_keys: bool,
+    rest: Run,
+    /// The rovers that are answered. A large fleet's take turns.
+    page: Vec<StationId>,
+}
+
 /// One gateway's answers to the reports of one window. Hand it to the station only once all that they say is saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Acknowledgement {
-    /// That window's.
-    pub run: Run,
-    /// With a report's secret, it gives the pad of that answer.
-    nonce: u32,
-    /// The last run whose records a backup of the gateway's history has.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    backed_up: Option<Run>,
-    /// A digit for each id, from 1 to 3. A rover that was not heard has 0.
-    answers: String,
-    /// So that no other client of the station can have a rover believe its records delivered.
+    form: Form,
+    /// Tells this gateway's answers from another's, whatever restarts, and does not name its rover.
+    pub(super) tag: u16,
+    /// A nonce, the age of the last backup, and a digit for each rover of the page, which is 0 if that was not heard.
+    answers: Vec<u8>,
+    /// So that neither a stolen rover nor another client of the station can have a record called delivered.
     signature: Vec<u8>,
+}
+
+impl Form {
+    /// That of the window in `run`.
+    pub fn of(fleet: &Fleet, run: Run, has_keys: bool) -> Form {
+        let (pages, window) = (pages(fleet), run / fleet.rest());
+        let page = ((window + window / WINDOWS_IN_STEP) % pages as Run) as usize;
+        let rovers = (0..fleet.roles().len() as StationId).filter(|&id| fleet.is_rover(id));
+        let len = fleet.rovers().div_ceil(pages);
+        Form {
+            run,
+            has_keys,
+            rest: fleet.rest(),
+            page: rovers.skip(page * len).take(len).collect(),
+        }
+    }
+
+    /// What base camp signs. A rover whose fleet has other rovers or rests by now would misread the `answers`.
+    fn digest(&self, tag: u16, answers: &[u8]) -> [u8; 32] {
+        hash(&("answers", self.run, self.rest, &self.page, tag, answers))
+    }
+
+    fn is_signed(&self, camp: &[u8; 32], (tag, answers): (u16, &[u8]), signature: &[u8]) -> bool {
+        let check = || {
+            let signature = Signature::from_slice(signature)?;
+            VerifyingKey::from_bytes(camp)?.verify_strict(&self.digest(tag, answers), &signature)
+        };
+        check().is_ok()
+    }
 }
 
 impl Answer {
@@ -63,44 +103,43 @@ impl Answer {
 }
 
 impl Acknowledgement {
-    /// Of two copies of one rover neither is answered, since each would misread the other's answer.
-    /// The `nonce` must be drawn afresh.
+    /// That of the gateway at `station`. Of two copies of one rover neither is answered, since each would misread the other's answer. The `nonce` must be
+    /// drawn afresh. Rovers may let go of the records up to the run through which the history is `backed_up`.
     pub fn new(
-        key: &CampKey,
-        (run, nonce): (Run, u32),
-        answers: impl IntoIterator<Item = Answer>,
-    ) -> Self {
-        Self::after_backup(key, (run, nonce), None, answers)
-    }
-
-    /// The same from a gateway whose history is `backed_up` through some run, so that rovers may let go of those records.
-    pub fn after_backup(
-        key: &CampKey,
-        (run, nonce): (Run, u32),
+        (key, station): (&CampKey, StationId),
+        (form, nonce): (Form, u32),
         backed_up: Option<Run>,
         answers: impl IntoIterator<Item = Answer>,
     ) -> Self {
-        let (mut digits, nonce) = (Vec::<Option<u8>>::new(), nonce & NONCE_MASK);
+        let (mut digits, nonce) = (vec![None; form.page.len()], nonce & NONCE_MASK);
         for it in answers {
-            let (station, digit) = (
-                it.station,
-                1 + (it.verdict as u8 + it.secret.pad(nonce)) % 3,
-            );
-            digits.resize(digits.len().max(usize::from(station) + 1), None);
-            let own = &mut digits[usize::from(station)];
-            *own = Some(own.map_or(digit, |_| 0));
+            if let Ok(place) = form.page.binary_search(&it.station) {
+                let digit = 1 + (it.verdict as u8 + it.secret.pad(nonce)) % 3;
+                digits[place] = Some(digits[place].map_or(digit, |_| 0));
+            }
         }
-        let answers = digits.iter().map(|it| char::from(b'0' + it.unwrap_or(0)));
-        let answers = answers.collect();
+        let age = |it: Run| u8::try_from(form.run.checked_sub(it)?.div_ceil(form.rest.max(1))).ok();
+        let age = backed_up.and_then(age).unwrap_or(NO_BACKUP);
+        let mut answers = Vec::from((nonce | u32::from(age) << NONCE_BITS).to_le_bytes());
+        let byte = |digits: &[Option<u8>]| {
+            digits
+                .iter()
+                .rfold(0, |byte, it| byte << 2 | it.unwrap_or(0))
+        };
+        answers.extend(digits.chunks(ANSWERS_A_BYTE).map(byte));
+        let tag = u16::from_le_bytes(
+            hash(&("tag", key.signing.as_bytes(), station))
+                .as_chunks()
+                .0[0],
+        );
         let signature = key
             .signing
-            .sign(&hash(&(run, nonce, backed_up, &answers)))
+            .sign(&form.digest(tag, &answers))
             .to_bytes()
             .into();
         Acknowledgement {
-            run,
-            nonce,
-            backed_up,
+            form,
+            tag,
             answers,
             signature,
         }
@@ -108,58 +147,56 @@ impl Acknowledgement {
 
     /// Whether it was made with the key of this `camp`.
     pub fn is_from(&self, camp: &[u8; 32]) -> bool {
-        let check = || {
-            let signature = Signature::from_slice(&self.signature)?;
-            let signed = hash(&(self.run, self.nonce, self.backed_up, &self.answers));
-            VerifyingKey::from_bytes(camp)?.verify_strict(&signed, &signature)
-        };
-        check().is_ok()
+        self.form
+            .is_signed(camp, (self.tag, &self.answers), &self.signature)
     }
 
-    /// As it travels, from the start of a rover that has this `tag`.
-    pub(super) fn pack(&self, fleet: &Fleet, tag: u16) -> Vec<u8> {
-        let digit = |id| self.answers.as_bytes().get(usize::from(id));
-        let digits =
-            Vec::from_iter(page(fleet, self.run).map(|id| digit(id).map_or(0, |it| it & 3)));
-        let byte = |digits: &[u8]| digits.iter().rfold(0, |byte, it| byte << 2 | it);
-        let mut bytes = Vec::from(tag.to_le_bytes());
-        bytes.extend(window(fleet, self.run));
-        let age = self
-            .backed_up
-            .and_then(|it| u8::try_from(self.run.checked_sub(it)?.div_ceil(fleet.rest())).ok());
-        bytes
-            .extend((self.nonce | u32::from(age.unwrap_or(NO_BACKUP)) << NONCE_BITS).to_le_bytes());
-        bytes.extend(digits.chunks(ANSWERS_A_BYTE).map(byte));
-        bytes
+    /// As it travels. None if it is for another `fleet`'s rovers.
+    pub(super) fn pack(&self, fleet: &Fleet) -> Option<Vec<u8>> {
+        let Form { run, has_keys, .. } = self.form;
+        let parts = [
+            &self.tag.to_le_bytes()[..],
+            &name(run),
+            &self.signature,
+            &self.answers,
+        ];
+        (self.form == Form::of(fleet, run, has_keys)).then(|| parts.concat())
     }
 }
 
 /// What one row says to one rover.
 pub(super) struct Told {
-    /// That of the gateway's rover.
+    /// The gateway's.
     pub tag: u16,
     pub verdict: Verdict,
     /// A backup has all that this gateway had saved by this run.
     pub backed_up: Option<Run>,
 }
 
-/// What those `bytes` say of the report that `station` sent in `run` with this `secret`.
+/// What those `bytes` say of the report that `station` sent in `run` with this `secret`, if its `camp` has signed them.
 pub(super) fn unpack(
     bytes: &[u8],
-    (fleet, station): (&Fleet, StationId),
+    (fleet, camp, station): (&Fleet, &[u8; 32], StationId),
     (run, secret): (Run, Secret),
 ) -> Option<Told> {
-    let (head, answers) = bytes.split_at_checked(ANSWERS_HEAD_LEN)?;
-    let (tag, head) = head.split_first_chunk()?;
-    let nonce = head.strip_prefix(&window(fleet, run))?;
-    let nonce = u32::from_le_bytes(nonce.try_into().ok()?);
+    let (tag, bytes) = bytes.split_first_chunk()?;
+    let (signature, answers) = bytes
+        .strip_prefix(&name(run))?
+        .split_at_checked(SIGNATURE_LENGTH)?;
+    let form = Form::of(fleet, run, true);
+    let place = form.page.binary_search(&station).ok()?;
+    let answers = answers.get(..size_of::<u32>() + form.page.len().div_ceil(ANSWERS_A_BYTE))?;
+    let tag = u16::from_le_bytes(*tag);
+    form.is_signed(camp, (tag, answers), signature)
+        .then_some(())?;
+    let (nonce, digits) = answers.split_first_chunk()?;
+    let nonce = u32::from_le_bytes(*nonce);
     let (pad, age) = (secret.pad(nonce & NONCE_MASK), (nonce >> NONCE_BITS) as u8);
-    let place = page(fleet, run).position(|it| it == station)?;
-    let digit = answers.get(place / ANSWERS_A_BYTE)? >> (2 * (place % ANSWERS_A_BYTE)) & 3;
+    let digit = digits[place / ANSWERS_A_BYTE] >> (2 * (place % ANSWERS_A_BYTE)) & 3;
     let verdict = (digit.checked_sub(1)? + 3 - pad) % 3;
     let verdicts = [Verdict::Saved, Verdict::Lacking, Verdict::Behind];
     Some(Told {
-        tag: u16::from_le_bytes(*tag),
+        tag,
         verdict: verdicts[usize::from(verdict)],
         backed_up: run
             .checked_sub(Run::from(age) * fleet.rest())
@@ -167,19 +204,13 @@ pub(super) fn unpack(
     })
 }
 
-/// Names that of `run`. Another epoch may have other rovers, and so other places.
-fn window(fleet: &Fleet, run: Run) -> [u8; 4] {
-    (fleet.epoch() << 16 | u32::from(run as u16)).to_le_bytes()
+/// That of the window in `run`.
+fn name(run: Run) -> [u8; 4] {
+    (run as u32).to_le_bytes()
 }
 
 /// The windows from one answer to a rover's next.
 pub(super) fn pages(fleet: &Fleet) -> usize {
-    fleet.rovers().div_ceil(ROVERS_A_PAGE)
-}
-
-/// The rovers whose reports of `run` are answered.
-fn page(fleet: &Fleet, run: Run) -> impl Iterator<Item = StationId> {
-    let page = (run / fleet.rest() % pages(fleet) as Run) as usize;
-    let rovers = (0..fleet.roles().len() as StationId).filter(|&id| fleet.is_rover(id));
-    rovers.skip(page * ROVERS_A_PAGE).take(ROVERS_A_PAGE)
+    let room = fleet.class().report_row_len() - 1 - ANSWERS_HEAD_LEN - SIGNATURE_LENGTH - TAG_LEN;
+    fleet.rovers().div_ceil(room * ANSWERS_A_BYTE)
 }

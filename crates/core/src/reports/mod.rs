@@ -10,16 +10,18 @@ mod assembler;
 mod copies;
 mod reporter;
 mod sealed;
+#[cfg(test)]
+mod tests;
 
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::answers::{Acknowledgement, Answer};
+pub use self::answers::{Acknowledgement, Answer, Form};
 pub use self::assembler::{Assembler, Link, Taken};
 pub use self::reporter::{Heard, Offer, Progress, Queued, RecordFate, RecordRefusal, Reporter};
-pub use self::sealed::{CampKey, Report};
+pub use self::sealed::{CampKey, Report, ReportKey};
 pub use crate::fleet::lengths::reports::REPORT_BYTES;
 
 /// The most bytes of a record's data.

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::{self, Acknowledgement, Verdict};
 use super::copies::{Copies, SavedCopies};
-use super::sealed::{Batch, ORIGIN, Report, Secret};
+use super::sealed::{Batch, ORIGIN, Report, ReportKey, Sealed, Secret};
 use super::{Condition, MAX_RECORD_LEN, PLACES_A_RUN, Record};
-use crate::fleet::lengths::reports::{HEAD_LEN, SEALING_LEN};
 use crate::{Fleet, Run, StationId, TAG_LEN};
 
 /// The most that may wait.
@@ -38,8 +37,8 @@ const PATIENCE: usize = 8;
 const LATE_WINDOWS: usize = 64;
 
 /// The first byte of a row.
-const REPORT: u8 = 1;
-const ANSWERS: u8 = 3;
+pub(super) const REPORT: u8 = 1;
+pub(super) const ANSWERS: u8 = 3;
 
 /// A record as its rover saves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +79,7 @@ impl Progress {
 }
 
 /// A report's run, what hides its answer, and its batch.
-type Sent = (Run, Secret, Batch);
+pub(super) type Sent = (Run, Secret, Batch);
 
 /// What has become of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,10 +110,12 @@ pub enum RecordRefusal {
 /// What a rover sends in each window until it makes another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
-    pub(crate) row: Vec<u8>,
-    /// Its own report, which is also the row unless it has a gateway's answers to send.
-    sealed: Vec<u8>,
-    secret: Secret,
+    /// Its own report, which is also the row unless it has a gateway's `answers` to send.
+    pub(super) sealed: Sealed,
+    answers: Option<Vec<u8>>,
+    pub(crate) row_len: usize,
+    /// Base camp's public key.
+    camp: [u8; 32],
     batch: Batch,
     is_camp: bool,
 }
@@ -126,41 +127,49 @@ pub struct Heard {
     pub run: Run,
     /// At base camp, every sealed report.
     pub reports: Vec<Vec<u8>>,
-    epoch: u32,
     offer: Offer,
     /// Whether its own row came back. If not, an answer may be for a copy of it.
     was_carried: bool,
     answers: Vec<Vec<u8>>,
 }
 
+impl Offer {
+    /// What it sends in the window of `run`.
+    pub(crate) fn row(&self, run: Run) -> Vec<u8> {
+        let mut row = match &self.answers {
+            Some(it) => [&[ANSWERS], &it[..]].concat(),
+            None => [&[REPORT], &self.sealed.in_run(run)[..]].concat(),
+        };
+        assert!(row.len() <= self.row_len, "the class has room for either");
+        row.resize(self.row_len, 0);
+        row
+    }
+}
+
 impl Heard {
-    pub(crate) fn new(
-        (epoch, run): (u32, Run),
-        offer: Offer,
-        rows: impl Iterator<Item = Vec<u8>>,
-    ) -> Heard {
+    pub(crate) fn new(run: Run, offer: Offer, rows: impl Iterator<Item = Vec<u8>>) -> Heard {
         let (mut was_carried, mut reports, mut answers) = (false, Vec::new(), Vec::new());
+        let (own, sealed) = (offer.row(run), offer.sealed.in_run(run));
         // What a rover has for its own gateway needs no air.
         let mut sort = |row: &[u8]| match row {
             [ANSWERS, bytes @ ..] => answers.push(bytes.to_vec()),
             [REPORT, bytes @ ..] if offer.is_camp => {
-                reports.extend(bytes.get(..offer.sealed.len()).map(<[u8]>::to_vec));
+                reports.extend(bytes.get(..sealed.len()).map(<[u8]>::to_vec));
             }
             _ => {}
         };
         for row in rows {
-            was_carried |= row == offer.row;
-            (row != offer.row).then(|| sort(&row));
+            was_carried |= row == own;
+            (row != own).then(|| sort(&row));
         }
         if offer.is_camp {
-            (offer.row[0] == ANSWERS).then(|| sort(&offer.row));
-            reports.push(offer.sealed.clone());
+            offer.answers.is_some().then(|| sort(&own));
+            reports.push(sealed);
         }
         Heard {
             was_carried: was_carried || offer.is_camp,
             run,
             reports,
-            epoch,
             offer,
             answers,
         }
@@ -173,27 +182,29 @@ pub struct Reporter {
     station: StationId,
     /// Moves on with each report, so that none can be opened with it afterwards.
     seed: [u8; 32],
-    /// Tells its answers from another gateway's.
-    tag: u16,
+    /// That of its own gateway's answers.
+    tag: Option<u16>,
     next_symbol: u16,
-    records: VecDeque<Record>,
+    pub(super) records: VecDeque<Record>,
     /// That before each record, and after the last.
     points: VecDeque<u64>,
     /// So many of the records, the first.
-    delivered: usize,
-    batch: Range<usize>,
+    pub(super) delivered: usize,
+    pub(super) batch: Range<usize>,
     /// Until a window has had a symbol of it, it is made afresh with each offer.
     is_begun: bool,
     encoder: Option<(Batch, usize, SourceBlockEncoder)>,
     /// The records by which it next goes back.
     step: usize,
-    sent: VecDeque<Sent>,
+    pub(super) sent: VecDeque<Sent>,
     /// By tag: whether each has saved the batch, and the windows since its last answer.
     gateways: BTreeMap<u16, (bool, usize)>,
     acknowledgement: Option<Acknowledgement>,
     /// The windows for which it still counts on another gateway whose answers it has heard.
     peer_for: usize,
-    copies: Copies,
+    pub(super) copies: Copies,
+    /// What proves its reports to be its own.
+    pub key: ReportKey,
     /// Whether it found at its start that a record which waited may be gone.
     pub has_lost: bool,
     /// Whether a gateway reads its windows.
@@ -210,8 +221,8 @@ impl Reporter {
         let mut it = Reporter {
             station,
             seed,
-            tag: u16::from_le_bytes(drawn[0]),
-            next_symbol: u16::from_le_bytes(drawn[1]),
+            tag: None,
+            next_symbol: u16::from_le_bytes(drawn[0]),
             records: VecDeque::new(),
             points: [saved.first().map_or(ORIGIN, |it| it.after)].into(),
             delivered: 0,
@@ -228,6 +239,7 @@ impl Reporter {
             acknowledgement: None,
             peer_for: 0,
             copies: Copies::default(),
+            key: ReportKey::default(),
             has_lost: false,
             is_camp: false,
             last_heard: None,
@@ -345,6 +357,7 @@ impl Reporter {
 
     /// Takes its gateway's answers, which the next offer carries.
     pub fn acknowledge(&mut self, acknowledgement: Acknowledgement) {
+        self.tag = Some(acknowledgement.tag);
         self.acknowledgement = Some(acknowledgement);
     }
 
@@ -372,20 +385,15 @@ impl Reporter {
         };
         let seed = blake3::derive_key("quiet-mesh report", &self.seed);
         self.seed = blake3::derive_key("quiet-mesh next report", &self.seed);
-        let (sealed, secret) = report.seal(camp, seed)?;
-        assert_eq!(sealed.len(), SEALING_LEN + HEAD_LEN + symbol_len);
+        let sealed = report.seal((camp, &self.key), seed)?;
         // Now and then another gateway must hear of this rover too.
-        let answers = self.acknowledgement.as_ref();
-        let mut row =
-            match answers.filter(|_| self.peer_for == 0 || !self.seed[0].is_multiple_of(3)) {
-                Some(it) => [&[ANSWERS], &it.pack(fleet, self.tag)[..]].concat(),
-                None => [&[REPORT], &sealed[..]].concat(),
-            };
-        row.resize(fleet.class().report_row_len() - TAG_LEN, 0);
+        let is_due = self.peer_for == 0 || !self.seed[0].is_multiple_of(3);
+        let answers = self.acknowledgement.as_ref().filter(|_| is_due);
         Some(Offer {
-            row,
             sealed,
-            secret,
+            answers: answers.and_then(|it| it.pack(fleet)),
+            row_len: fleet.class().report_row_len() - TAG_LEN,
+            camp: *camp,
             batch,
             is_camp: self.is_camp,
         })
@@ -433,18 +441,19 @@ impl Reporter {
     pub fn hear(&mut self, fleet: &Fleet, heard: &Heard) -> Vec<u64> {
         let (offer, patience) = (&heard.offer, PATIENCE * answers::pages(fleet));
         self.sent.retain(|it| it.0 < heard.run);
-        if heard.was_carried && heard.epoch == fleet.epoch() {
-            (self.sent).push_back((heard.run, offer.secret, offer.batch));
+        if heard.was_carried {
+            (self.sent).push_back((heard.run, offer.sealed.secret, offer.batch));
             (self.sent).drain(..self.sent.len().saturating_sub(LATE_WINDOWS));
         }
-        (self.acknowledgement).take_if(|it| offer.row[1..].starts_with(&it.pack(fleet, self.tag)));
-        self.peer_for =
-            match (heard.answers.iter()).all(|it| it.starts_with(&self.tag.to_le_bytes())) {
-                true => self.peer_for.saturating_sub(1),
-                false => PATIENCE,
-            };
+        (self.acknowledgement).take_if(|it| it.pack(fleet) == offer.answers);
+        self.peer_for = match (heard.answers.iter())
+            .all(|it| it.first_chunk() == self.tag.map(u16::to_le_bytes).as_ref())
+        {
+            true => self.peer_for.saturating_sub(1),
+            false => PATIENCE,
+        };
         // Another gateway cannot answer a window in which this rover sent no report.
-        let is_due = offer.row[0] == REPORT || self.peer_for == 0;
+        let is_due = offer.answers.is_none() || self.peer_for == 0;
         (self.gateways.values_mut()).for_each(|it| it.1 += usize::from(is_due));
         self.gateways.retain(|_, it| it.1 <= patience);
         let own = [self.batch.start, self.batch.end].map(|it| self.points[it]);
@@ -453,7 +462,9 @@ impl Reporter {
         for (row, &(run, secret, batch)) in
             (heard.answers.iter()).flat_map(|row| self.sent.iter().map(move |it| (row, it)))
         {
-            if let Some(told) = answers::unpack(row, (fleet, self.station), (run, secret)) {
+            if let Some(told) =
+                answers::unpack(row, (fleet, &offer.camp, self.station), (run, secret))
+            {
                 let gateway = self.gateways.entry(told.tag).or_default();
                 (gateway.1, self.last_heard) = (0, self.last_heard.max(Some(run)));
                 if own == [batch.after, batch.upto] {
@@ -503,156 +514,4 @@ impl Reporter {
         }
         places
     }
-}
-
-#[test]
-fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_its_own() {
-    use super::{Assembler, CampKey};
-    let (mut class, roles) = (
-        crate::Class::new(2_500, 9, 1, 9),
-        vec![crate::Role::Rover; 2_500],
-    );
-    class.reports = 16;
-    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
-    let (key, mut assemblers) = (CampKey::from_bytes(&[1; 32]).unwrap(), BTreeMap::new());
-    // The last is a copy of the one before it, and its row is never the one that is carried.
-    let mut rovers = Vec::from_iter((0..).zip([0, 1_023, 1_024, 2_499, 2_499]).map(|(nth, id)| {
-        let mut it = Reporter::new(id, [nth; 32], vec![], Progress::default());
-        it.add(it.admit("k".into(), vec![nth], 0).unwrap().unwrap());
-        it.is_camp = id == 0;
-        it
-    }));
-    for run in 0..30 {
-        let offer = |it: &mut Reporter| it.offer(&fleet, &key.public(), Condition::default());
-        let offers = Vec::from_iter(rovers.iter_mut().flat_map(offer));
-        for (rover, offer) in rovers.iter_mut().zip(&offers) {
-            let rows = offers[..4].iter().map(|it| it.row.clone());
-            let heard = Heard::new((0, run), offer.clone(), rows);
-            rover.hear(&fleet, &heard);
-            let reports = heard.reports.iter().flat_map(|it| key.open(it));
-            let answers = reports
-                .map(|it| Assembler::take(assemblers.entry(it.station).or_default(), &it).answer);
-            (rover.is_camp)
-                .then(|| rover.acknowledge(Acknowledgement::new(&key, (run, 0), answers)));
-        }
-        let delivered = Vec::from_iter(rovers.iter().map(|it| it.delivered));
-        assert!(
-            delivered == [1, 1, 1, 1, 0] || run < 3,
-            "{run}: {delivered:?}"
-        );
-    }
-}
-
-#[test]
-fn two_gateways_answers_do_not_show_whether_they_agree() {
-    use super::{Assembler, CampKey};
-    let key = CampKey::from_bytes(&[1; 32]).unwrap();
-    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
-    class.reports = 16;
-    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
-    let mut idle = Reporter::new(0, [0; 32], vec![], Progress::default());
-    let mut are_alike = |nonces: [u32; 2]| {
-        let offer = idle.offer(&fleet, &key.public(), Condition::default());
-        let report = key.open(&offer.unwrap().sealed).unwrap();
-        let answer = Assembler::default().take(&report).answer;
-        let rows = nonces.map(|it| Acknowledgement::new(&key, (0, it), [answer]).pack(&fleet, 0));
-        rows[0].last() == rows[1].last()
-    };
-    assert!((0..9).all(|_| are_alike([1, 1])), "the control");
-    assert!((35..65).contains(&(0..150).filter(|_| are_alike([1, 2])).count()));
-}
-
-#[test]
-fn a_rover_keeps_delivered_records_until_a_backup_has_them_and_warns_before_it_cannot() {
-    use super::{Assembler, CampKey};
-    let key = CampKey::from_bytes(&[1; 32]).unwrap();
-    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
-    class.reports = 3_800;
-    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
-    let mut rover = Reporter::new(0, [0; 32], vec![], Progress::default());
-    rover.is_camp = true;
-    let (assembler, mut runs) = (core::cell::RefCell::new(Assembler::default()), 0..);
-    let mut play = |rover: &mut Reporter, backed_up: &dyn Fn(Run) -> Option<Run>| {
-        let (run, offer) = (
-            runs.next().unwrap(),
-            rover.offer(&fleet, &key.public(), Condition::default()),
-        );
-        let heard = Heard::new((0, run), offer.unwrap(), [].into_iter());
-        rover.hear(&fleet, &heard);
-        let answer = assembler
-            .borrow_mut()
-            .take(&key.open(&heard.reports[0]).unwrap())
-            .answer;
-        rover.acknowledge(Acknowledgement::after_backup(
-            &key,
-            (run, 0),
-            backed_up(run),
-            [answer],
-        ));
-    };
-    for (keys, needs_backup) in [
-        (0..4_000, false),
-        (4_000..8_000, false),
-        (8_000..8_200, true),
-    ] {
-        for key in keys {
-            rover.add(rover.admit(format!("{key}"), vec![], 0).unwrap().unwrap());
-        }
-        while rover.waiting().0 > 0 {
-            play(&mut rover, &|_| Some(0));
-        }
-        assert_eq!(
-            (rover.fate("0").0, rover.needs_backup()),
-            (RecordFate::Delivered, needs_backup)
-        );
-    }
-    // A new history is backed up before it has any of them.
-    let lost_in = rover.sent.back().unwrap().0;
-    assembler.take();
-    (0..100).for_each(|_| play(&mut rover, &|_| Some(lost_in + 1)));
-    assert_eq!((rover.batch.start, rover.records.len()), (8_200, 8_200));
-    for key in ["x", "y"] {
-        rover.add(rover.admit(key.into(), vec![], 0).unwrap().unwrap());
-        (0..3).for_each(|_| play(&mut rover, &|_| None));
-    }
-    let backed_up = rover.sent.back().unwrap().0;
-    (0..4).for_each(|_| play(&mut rover, &|_| Some(backed_up)));
-    assert_eq!(rover.copies.made, 8_202);
-    assert_eq!(
-        (rover.records.len(), rover.needs_backup()),
-        (KEPT_RECORDS, false)
-    );
-}
-
-/// An answer is hidden, but only the station that sends it checks its signature.
-#[test]
-#[should_panic(expected = "a forged answer was believed")]
-fn known_issue_a_stolen_rover_cannot_have_a_record_called_delivered() {
-    use super::{Assembler, CampKey};
-    let [key, thief] = [1, 2].map(|it| CampKey::from_bytes(&[it; 32]).unwrap());
-    let (mut class, roles) = (crate::Class::new(3, 1, 2, 2), vec![crate::Role::Rover; 3]);
-    class.reports = 16;
-    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
-    let [mut rover, mut mimic] =
-        [0, 1].map(|it| Reporter::new(1, [it; 32], vec![], Progress::default()));
-    rover.add(rover.admit("k".into(), vec![], 0).unwrap().unwrap());
-    let sealed = mimic
-        .offer(&fleet, &thief.public(), Condition::default())
-        .unwrap()
-        .sealed;
-    let answer = Assembler::default()
-        .take(&thief.open(&sealed).unwrap())
-        .answer;
-    for run in 1..20 {
-        let offer = rover
-            .offer(&fleet, &key.public(), Condition::default())
-            .unwrap();
-        let forged = Acknowledgement::new(&thief, (run - 1, 0), [answer]).pack(&fleet, 7);
-        let rows = [offer.row.clone(), [&[ANSWERS], &forged[..]].concat()];
-        rover.hear(&fleet, &Heard::new((0, run), offer, rows.into_iter()));
-    }
-    assert!(
-        rover.fate("k").0 == RecordFate::Waiting,
-        "a forged answer was believed"
-    );
 }

@@ -1,4 +1,7 @@
 //! A report's bytes, sealed to base camp's key with HPKE (RFC 9180) under a fresh key of the rover's.
+//!
+//! The rover's own key is the pre-shared one, so no other can speak in its name. Its id and that ciphertext are
+//! masked for one run, so only base camp sees whose it is, and nobody can send it again in another.
 
 use alloc::vec::Vec;
 use core::convert::Infallible;
@@ -8,17 +11,22 @@ use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as X25519;
 use hpke::rand_core::{TryCryptoRng, TryRng, utils};
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, PskBundle, Serializable};
 use raptorq::ObjectTransmissionInformation;
+use zeroize::Zeroizing;
 
-use super::{Alarms, Condition, Position, Record};
-use crate::StationId;
+use super::{Alarms, Condition, Form, Position, Record};
 use crate::fleet::hash;
 use crate::fleet::lengths::reports::HEAD_LEN;
 use crate::wire::bits::{BitReader, BitWriter};
+use crate::{Run, StationId};
 
-const INFO: &[u8] = b"quiet-mesh report 1";
+const INFO: &[u8] = b"quiet-mesh report 2";
 const PAD: &[u8] = b"answer";
+const MASK: &[u8] = b"mask";
+
+/// A sealed report begins with the public half of its fresh key.
+const FRESH_LEN: usize = 32;
 
 /// The widths of the fields of a report's head, in the order of [`Report::fields`].
 const WIDTHS: [u32; 13] = [16, 2, 32, 32, 20, 7, 8, 13, 48, 48, 19, 1, 16];
@@ -35,6 +43,38 @@ pub struct CampKey {
     pub(super) signing: SigningKey,
     /// The same key on the Montgomery form of its curve, so that an announcement carries only one.
     opening: <X25519 as Kem>::PrivateKey,
+}
+
+/// What one rover shares with base camp. The default is that of every rover in a fleet from before there were any.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct ReportKey(pub Zeroizing<[u8; 32]>);
+
+/// A report that is sealed, but not yet for any run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Sealed {
+    bytes: Vec<u8>,
+    mask_key: [u8; 32],
+    pub secret: Secret,
+}
+
+impl ReportKey {
+    fn bundle(&self) -> PskBundle<'_> {
+        PskBundle::new(&*self.0, INFO).expect("neither is empty")
+    }
+}
+
+impl Sealed {
+    /// As it travels in the window of `run`.
+    pub fn in_run(&self, run: Run) -> Vec<u8> {
+        masked(&self.bytes, &self.mask_key, run)
+    }
+}
+
+/// Masks all that follows the fresh key, or takes that off.
+fn masked(sealed: &[u8], key: &[u8; 32], run: Run) -> Vec<u8> {
+    let (mut mask, mut hasher) = (vec![0; sealed.len()], blake3::Hasher::new_keyed(key));
+    (hasher.update(&run.to_le_bytes()).finalize_xof()).fill(&mut mask[FRESH_LEN..]);
+    core::iter::zip(sealed, mask).map(|(a, b)| a ^ b).collect()
 }
 
 /// One rover's, in one window.
@@ -110,21 +150,46 @@ impl CampKey {
         self.signing.verifying_key().to_bytes()
     }
 
-    /// The report that was `sealed` to it.
-    pub fn open(&self, sealed: &[u8]) -> Option<Report> {
-        let (fresh, text) = sealed.split_at_checked(32)?;
-        let fresh = Deserializable::from_bytes(fresh).ok()?;
+    /// That of the rover with this id.
+    pub fn key_of(&self, station: StationId) -> ReportKey {
+        let mut hasher = blake3::Hasher::new_derive_key("quiet-mesh rover's report key");
+        hasher
+            .update(self.signing.as_bytes())
+            .update(&station.to_le_bytes());
+        ReportKey(Zeroizing::new(hasher.finalize().into()))
+    }
+
+    /// The report that was `sealed` to it in the window with this `form`, by the rover that it names.
+    pub fn open(&self, sealed: &[u8], form: &Form) -> Option<Report> {
+        let fresh = Deserializable::from_bytes(sealed.get(..FRESH_LEN)?).ok()?;
         let setup = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, X25519>;
-        let mut context = setup(&OpModeR::Base, &self.opening, &fresh, INFO).ok()?;
-        let (text, mut secret) = (context.open(text, &[]).ok()?, [0; 16]);
+        let (mut mask_key, mut secret) = ([0; 32], [0; 16]);
+        let outer = setup(&OpModeR::Base, &self.opening, &fresh, INFO).ok()?;
+        outer.export(MASK, &mut mask_key).ok()?;
+        let sealed = masked(sealed, &mask_key, form.run);
+        let (id, text) = sealed[FRESH_LEN..].split_at_checked(size_of::<StationId>())?;
+        let station = BitReader::new(id).take(WIDTHS[0]).ok()? as StationId;
+        let key = match form.has_keys {
+            true => self.key_of(station),
+            false => ReportKey::default(),
+        };
+        let mut context = setup(&OpModeR::Psk(key.bundle()), &self.opening, &fresh, INFO).ok()?;
+        let text = context.open(text, id).ok()?;
         context.export(PAD, &mut secret).ok()?;
-        Report::parse(&text, Secret(u128::from_le_bytes(secret)))
+        Report::parse(
+            &[id, &text[..]].concat(),
+            Secret(u128::from_le_bytes(secret)),
+        )
     }
 }
 
 impl Report {
     /// None if `camp` is no public key. The `seed` must be fresh and secret.
-    pub(super) fn seal(&self, camp: &[u8; 32], seed: [u8; 32]) -> Option<(Vec<u8>, Secret)> {
+    pub(super) fn seal(
+        &self,
+        (camp, own): (&[u8; 32], &ReportKey),
+        seed: [u8; 32],
+    ) -> Option<Sealed> {
         let mut head = [0; HEAD_LEN];
         let mut bits = BitWriter::new(&mut head);
         for (value, width) in self.fields().into_iter().zip(WIDTHS) {
@@ -132,14 +197,28 @@ impl Report {
         }
         let camp = VerifyingKey::from_bytes(camp).ok()?.to_montgomery();
         let camp = Deserializable::from_bytes(camp.as_bytes()).ok()?;
-        let random = &mut Seeded(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let setup = hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>;
-        let (fresh, mut context) = setup(&OpModeS::Base, &camp, INFO, random).ok()?;
-        let text = context.seal(&[&head, &self.symbol.1[..]].concat(), &[]);
-        let mut secret = [0; 16];
+        // Both have the same fresh key, which travels once.
+        let setup = |mode| {
+            let random = &mut Seeded(blake3::Hasher::new_keyed(&seed).finalize_xof());
+            hpke::setup_sender_with_rng::<ChaCha20Poly1305, HkdfSha256, X25519>(
+                &mode, &camp, INFO, random,
+            )
+            .ok()
+        };
+        let ((fresh, outer), (_, mut context)) =
+            (setup(OpModeS::Base)?, setup(OpModeS::Psk(own.bundle()))?);
+        let (id, head) = head.split_at(size_of::<StationId>());
+        let text = context
+            .seal(&[head, &self.symbol.1[..]].concat(), id)
+            .ok()?;
+        let (mut mask_key, mut secret) = ([0; 32], [0; 16]);
+        outer.export(MASK, &mut mask_key).ok()?;
         context.export(PAD, &mut secret).ok()?;
-        let secret = Secret(u128::from_le_bytes(secret));
-        Some(([&fresh.to_bytes()[..], &text.ok()?].concat(), secret))
+        Some(Sealed {
+            bytes: [&fresh.to_bytes()[..], id, &text].concat(),
+            mask_key,
+            secret: Secret(u128::from_le_bytes(secret)),
+        })
     }
 
     fn fields(&self) -> [u64; 13] {

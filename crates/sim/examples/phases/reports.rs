@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quiet_mesh_core::StationId;
-use quiet_mesh_core::reports::{CampKey, Condition, Heard, Progress, Reporter};
+use quiet_mesh_core::reports::{CampKey, Condition, Form, Heard, Progress, Reporter};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::Sim;
 use rand::Rng;
@@ -13,6 +13,7 @@ const READERS: usize = 8;
 
 pub struct Window {
     key: CampKey,
+    form: Form,
     /// Each reader, with the reports that it has read of rovers that are up.
     read: BTreeMap<StationId, usize>,
     /// Who sealed each report. Opening one takes long, and every reader has the same.
@@ -38,14 +39,25 @@ impl Window {
             }
         }
         let senders = BTreeMap::new();
-        Window { key, read, senders }
+        let form = Form::of(&fleet, sim.next_block().0, false);
+        Window {
+            key,
+            form,
+            read,
+            senders,
+        }
     }
 
     pub fn hear(&mut self, id: StationId, heard: &Heard, up: &[StationId]) {
         let Some(read) = self.read.get_mut(&id) else {
             return;
         };
-        let open = |sealed: &Vec<u8>| self.key.open(sealed).expect("a report is whole").station;
+        let open = |sealed: &Vec<u8>| {
+            self.key
+                .open(sealed, &self.form)
+                .expect("a report is whole")
+                .station
+        };
         let sender = |sealed| *self.senders.entry(sealed).or_insert_with_key(open);
         let mut senders = Vec::from_iter(heard.reports.iter().cloned().map(sender));
         senders.sort_unstable();

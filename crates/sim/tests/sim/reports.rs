@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quiet_mesh_core::reports::{
-    Acknowledgement, Assembler, CampKey, Condition, Position, Progress, Queued, Record, RecordFate,
-    RecordRefusal, Reporter,
+    Acknowledgement, Assembler, CampKey, Condition, Form, Position, Progress, Queued, Record,
+    RecordFate, RecordRefusal, Reporter,
 };
 use quiet_mesh_core::{Census, Event, PhaseKind, Plan, Role, Run, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario};
@@ -96,6 +96,7 @@ impl Crew {
     fn play(&mut self, probe: &mut impl Probe) {
         let (fleet, key) = (self.sim.fleet().clone(), CampKey::from_bytes(&KEY).unwrap());
         for (id, rover) in (0..).zip(&mut self.rovers) {
+            rover.reporter.key = key.key_of(id);
             rover.reporter.is_camp = self.gateways.contains_key(&id);
             let offer = rover.reporter.offer(&fleet, &key.public(), condition(id));
             self.sim[id].node.offer_report(offer.unwrap());
@@ -110,7 +111,11 @@ impl Crew {
             disk.0.retain(|it| !dropped.contains(&it.record.place));
             disk.1 = reporter.progress();
             if let Some(gateway) = self.gateways.get_mut(&id) {
-                reporter.acknowledge(gateway.take(&key, heard.run, &heard.reports));
+                reporter.acknowledge(gateway.take(
+                    (&key, id),
+                    Form::of(&fleet, heard.run, true),
+                    &heard.reports,
+                ));
             }
         }
     }
@@ -132,9 +137,15 @@ impl Crew {
 }
 
 impl Gateway {
-    fn take(&mut self, key: &CampKey, run: Run, reports: &[Vec<u8>]) -> Acknowledgement {
+    fn take(
+        &mut self,
+        (key, id): (&CampKey, StationId),
+        form: Form,
+        reports: &[Vec<u8>],
+    ) -> Acknowledgement {
+        let run = form.run;
         let answers = reports.iter().map(|sealed| {
-            let report = key.open(sealed).unwrap();
+            let report = key.open(sealed, &form).unwrap();
             let taken = self
                 .assemblers
                 .entry(report.station)
@@ -151,7 +162,18 @@ impl Gateway {
             taken.answer
         });
         // Each is backed up at once, so that rovers keep the least.
-        Acknowledgement::after_backup(key, (run, run as u32), Some(run), answers)
+        Acknowledgement::new((key, id), (form.clone(), run as u32), Some(run), answers)
+    }
+}
+
+#[test]
+fn a_restart_of_base_camp_s_rover_holds_up_no_record() {
+    let mut crew = Crew::new(&canyon(8, 1_000.0, 1), 128, &[0]);
+    (0..3).for_each(|_| crew.play(&mut ()));
+    crew.restart(0);
+    for key in ["a", "b", "c"] {
+        crew.submit(3, key, vec![1]).unwrap();
+        crew.play_until(3, |it| it.fate(3, key) == RecordFate::Delivered);
     }
 }
 

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
-use quiet_mesh_core::reports::CampKey;
+use quiet_mesh_core::reports::{CampKey, ReportKey};
 use quiet_mesh_core::{
     ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Class, Enclosure, Fork, KeyTree, Keys,
     MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Stated, StationId, Terrain, Trailer,
@@ -79,6 +79,16 @@ impl OperatorKey {
     /// Base camp's secret. So it lasts until an epoch is carried by hand.
     pub fn camp_key(&self) -> Zeroizing<[u8; 32]> {
         self.derive("quiet-mesh base camp's key").into()
+    }
+
+    /// That of station `id`, if it is a rover of a fleet that has them. Reports may come only with a later change.
+    pub fn report_key(&self, roster: &Roster, id: StationId) -> Option<ReportKey> {
+        let has_one = roster.has_report_keys && roster.role(id) == quiet_mesh_core::Role::Rover;
+        Some(
+            CampKey::from_bytes(&*self.camp_key())
+                .filter(|_| has_one)?
+                .key_of(id),
+        )
     }
 
     /// What the rovers of a fleet with this `class` seal their reports to.
@@ -202,6 +212,7 @@ impl Announcement {
             fleet_id: earlier.fleet_id.clone(),
             lineage: earlier.lineage.clone(),
             has_ratchet: earlier.has_ratchet,
+            has_report_keys: earlier.has_report_keys,
             ..self.roster.clone()
         }
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::reports::ReportKey;
 use quiet_mesh_core::{
     Catalog, Fleet, Keys, Recipient, Role, Run, ScheduleKind, Serial, Site, StationId, SyncWords,
     Time, erasing_stack,
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use zeroize::Zeroizing;
 
+use super::key_file::secret_bytes;
 use super::roster::FORMAT;
 use super::unsaved::{self, Files};
 use super::{KeyFile, Roster};
@@ -161,6 +163,16 @@ impl Identity {
         (recipient.transpose()).with_context(|| unusable(&self.path.join(RECIPIENT)))
     }
 
+    /// None for a relay, and in a fleet whose last epoch by hand is from release 0.16.0 or earlier.
+    pub fn report_key(&self) -> Result<Option<ReportKey>> {
+        let Some(bytes) = self.read(RECIPIENT)? else {
+            return Ok(None);
+        };
+        let rest = erasing_stack(|| postcard::take_from_bytes::<Recipient>(&bytes).map(|it| it.1));
+        let rest = rest.with_context(|| unusable(&self.path.join(RECIPIENT)))?;
+        Ok(rest.first_chunk().map(|it| ReportKey(Zeroizing::new(*it))))
+    }
+
     /// One of [`EXTRAS`], if this identity has it.
     pub(super) fn read(&self, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>> {
         let path = self.path.join(name);
@@ -291,6 +303,13 @@ impl Identity {
     pub fn files(&self) -> impl Iterator<Item = &'static str> {
         [CARD, KEYS].into_iter().chain(self.extras.clone())
     }
+}
+
+/// The content of [`RECIPIENT`], which has the keys that no other station has.
+pub(super) fn own_keys(recipient: &Recipient, report_key: Option<ReportKey>) -> Zeroizing<Vec<u8>> {
+    let mut bytes = secret_bytes(recipient);
+    bytes.extend(report_key.iter().flat_map(|it| it.0.iter()));
+    bytes
 }
 
 /// Writes an identity to the new folder `path`.

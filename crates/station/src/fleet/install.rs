@@ -14,7 +14,6 @@ use super::courier::{CAUGHT_UP, CONFIRMED, HANDED, note_in_force};
 use super::epochs::{self, Epochs};
 use super::erasure::MENDED;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
-use super::key_file::secret_bytes;
 use super::roster::FORMAT;
 use super::unsaved::{self, write_folder};
 use super::{Identity, RadioClock, Recovery, Roster};
@@ -257,6 +256,7 @@ pub(crate) fn install_announcement(
         |it: &&Identity| it.card.roster.lineage == roster.lineage && it.stays_in(&roster);
     let holder = line().find(is_holder);
     let mut recipient = holder.unwrap_or(last).recipient()?;
+    let report_key = holder.unwrap_or(last).report_key()?;
     let kin = line().filter(|it| it.card.roster.lineage == roster.lineage);
     let earlier = Vec::from_iter(kin.filter_map(|it| Some(it.open_keys().ok()?.1)));
     let secrets = erasing_stack(|| recipient.open(roster.epoch, &enclosure, &earlier));
@@ -278,7 +278,7 @@ pub(crate) fn install_announcement(
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (
         identity::place_files(&roster, site.as_ref())?,
-        erasing_stack(|| secret_bytes(&recipient)),
+        erasing_stack(|| identity::own_keys(&recipient, report_key)),
     );
     let mut extras = Extras::from([(ANNOUNCEMENT, bytes), (RECIPIENT, &recipient)]);
     extras.extend(places.iter().map(|(name, content)| (*name, &content[..])));

@@ -14,7 +14,6 @@ use super::announcement::OperatorKey;
 use super::courier::AWAITED;
 use super::fresh_ratchet;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
-use super::key_file::secret_bytes;
 use super::ledger::Ledger;
 use super::operator::{CAMP_KEY, OPERATOR_KEY, OperatorFolder};
 use super::parent::{OperatorFolders, Parent};
@@ -135,6 +134,7 @@ fn announced(
     );
     let mut draft = Draft::new(roster, site, secret)?;
     (draft.operator, draft.roster.has_ratchet) = (parent.key()?, last.has_ratchet);
+    draft.roster.has_report_keys = last.has_report_keys;
     draft.roster.camp = draft.operator.camp_for(&roster.class);
     draft.keys = draft.keys.under(&draft.operator.0);
     draft.follow_rows_of(parent);
@@ -190,6 +190,7 @@ impl Draft {
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.has_ratchet, roster.camp) = (true, operator.camp_for(&roster.class));
+        roster.has_report_keys = true;
         roster.ledger.take_tree(&Ledger::default());
         roster.salts = Salts::default();
         roster.ledger.readers = Some(roster.readers());
@@ -310,7 +311,7 @@ impl Draft {
             roster: for_stations.clone(),
         };
         let recipient = self.operator.recipient(roster, id, forks);
-        let recipient = secret_bytes(&recipient);
+        let recipient = identity::own_keys(&recipient, self.operator.report_key(roster, id));
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
         let mut keys = roster.keys_of(id, &self.keys);

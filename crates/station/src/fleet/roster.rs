@@ -122,6 +122,9 @@ pub struct Roster {
     /// Whether its stations were given a ratchet with their last epoch by hand.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) has_ratchet: bool,
+    /// And whether each rover was given a key for its reports.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) has_report_keys: bool,
     /// Base camp's public key, if the fleet has reports.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camp: Option<[u8; 32]>,
@@ -170,6 +173,7 @@ impl Roster {
             has_unknown_past: false,
             operator_key_id: None,
             has_ratchet: false,
+            has_report_keys: false,
             camp: None,
             lost_cover: None,
         }

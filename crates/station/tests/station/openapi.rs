@@ -2,7 +2,7 @@
 
 use quiet_mesh_client::FenceReport;
 use quiet_mesh_core::Role;
-use quiet_mesh_core::reports::{Acknowledgement, CampKey};
+use quiet_mesh_core::reports::{Acknowledgement, CampKey, Form};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -182,10 +182,12 @@ fn so_do_those_of_reports() {
     site.start_air_over(&scenario, quiet_mesh_radio::control::Clock::Virtual);
     site.start_stations(site.roster.clone().ids());
     let api = Description(serde_json::from_str(&site.http(0, "GET /openapi.json", "").1).unwrap());
+    let fleet = site.roster.fleet(&Default::default()).unwrap();
     let answers = |key: &[u8]| {
         json!(Acknowledgement::new(
-            &CampKey::from_bytes(key).unwrap(),
-            (0, 0),
+            (&CampKey::from_bytes(key).unwrap(), 0),
+            (Form::of(&fleet, 0, true), 0),
+            None,
             []
         ))
         .to_string()

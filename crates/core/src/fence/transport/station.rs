@@ -169,7 +169,7 @@ impl Carrier for Fenced {
     fn end_run(&mut self) {
         let is_decided = self.is_decided();
         if !IS_SMALL {
-            self.heard = self.window.take().and_then(|it| it.end(self.fleet.epoch()));
+            self.heard = self.window.take().and_then(|it| it.end());
         }
         let is_untold = self.is_idle() && self.relay_state.is_none();
         let Some(mut round) = self.round.take() else {

@@ -51,10 +51,10 @@ impl Window {
         let cipher = voices.rovers_cipher(self.timetable.generations())?;
         // One that was made in another epoch may not fit.
         self.offer = offer
-            .filter(|it| it.row.len() + TAG_LEN == row.len())
+            .filter(|it| it.row_len + TAG_LEN == row.len())
             .cloned();
         match &self.offer {
-            Some(offer) => row = cipher.seal(number, &offer.row),
+            Some(offer) => row = cipher.seal(number, &offer.row(self.round.report.run)),
             None => {
                 voices.fill([Slot::MAX, number.into(), seed], &mut row);
                 cipher.label(number, &mut row);
@@ -72,7 +72,7 @@ impl Window {
     }
 
     /// What a rover that made an offer has heard.
-    pub fn end(mut self, epoch: u32) -> Option<Heard> {
+    pub fn end(mut self) -> Option<Heard> {
         let offer = self.offer.take()?;
         let cipher = (self.round.voices).rovers_cipher(self.timetable.generations())?;
         let generations = self.round.player.sums().into_iter().enumerate();
@@ -80,6 +80,6 @@ impl Window {
         // The order of their bytes says nothing of whose they are.
         rows.sort_unstable();
         let run = self.round.report.run;
-        Some(Heard::new((epoch, run), offer, rows.into_iter()))
+        Some(Heard::new(run, offer, rows.into_iter()))
     }
 }

@@ -10,12 +10,12 @@ pub const REPORT_BYTES: [usize; 2] = [16, 3_800];
 pub(crate) const HEAD_LEN: usize = 33;
 pub(crate) const SEALING_LEN: usize = 32 + TAG_LEN;
 
-/// What comes before the answers in a row of base camp's, and the answers in a byte.
+/// What a row of base camp's has beside its signature and its answers, and the answers in a byte.
 pub(crate) const ANSWERS_HEAD_LEN: usize = 10;
 pub(crate) const ANSWERS_A_BYTE: usize = 4;
 
-/// One row answers so many rovers. A larger fleet's take turns.
-pub(crate) const ROVERS_A_PAGE: usize = 1_024;
+/// A row is as long as the answers to so many rovers, at most. Its signature takes some of that room.
+const ROVERS_A_PAGE: usize = 1_024;
 
 impl Class {
     /// The bytes of every row in the window: its kind, a report or base camp's answers, and a tag.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use jiff::Timestamp;
 use quiet_mesh_client::{RecordReport, Reporting, Window, Windows};
 use quiet_mesh_core::reports::{
-    Acknowledgement, Alarms, Condition, Heard, Position, RecordFate, RecordRefusal, Reporter,
+    Acknowledgement, Alarms, Condition, Form, Heard, Position, RecordFate, RecordRefusal,
+    ReportKey, Reporter,
 };
 use quiet_mesh_core::{Fix, Run};
 use serde_json::json;
@@ -37,6 +38,8 @@ const TOLD_S: u32 = 3_600;
 
 pub(super) struct Reports {
     reporter: RefCell<Reporter>,
+    /// The public key of the base camp that the reporter's own key is for. An epoch by hand changes both.
+    keyed_for: Cell<Option<[u8; 32]>>,
     queue: Queue,
     eraser: Cell<Eraser>,
     /// Held from a record's admission until it is added.
@@ -66,6 +69,7 @@ impl Reports {
         Ok(Reports {
             dropped: Cell::default(),
             reporter: reporter.into(),
+            keyed_for: Cell::default(),
             eraser: queue.erase(found.forgotten, None).into(),
             queue,
             saving: Arc::default(),
@@ -92,7 +96,15 @@ impl Handlers {
                 .reports
                 .set(opened.map_err(|it| Cause::Busy.because(it))?.into());
         }
-        Ok((self.reports.get().expect("they are open"), camp))
+        let reports = self.reports.get().expect("they are open");
+        if reports.keyed_for.get() != Some(camp) {
+            let key = identity
+                .report_key()
+                .map_err(|it| Cause::Busy.because(it))?;
+            reports.reporter.borrow_mut().key = key.unwrap_or_default();
+            reports.keyed_for.set(Some(camp));
+        }
+        Ok((reports, camp))
     }
 
     pub(super) fn reporting(&self) -> Option<Reporting> {
@@ -189,8 +201,9 @@ impl Handlers {
             while windows.len() >= (KEPT_BYTES / window_bytes).clamp(least, most) {
                 reports.dropped.set(windows.pop_front().map(|it| it.run));
             }
+            let form = Form::of(&fleet, run, reporter.key != ReportKey::default());
             let reports = heard.reports;
-            windows.push_back(Window { run, reports });
+            windows.push_back(Window { run, reports, form });
         }
         drop(reporter);
         self.offer_report()
