@@ -133,7 +133,8 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         Cli::Fleet(command) => {
             secrecy::forbid_dumps()?;
             let is_trial = std::env::var_os(quiet_mesh_station::SCRATCH_VARIABLE).is_some();
-            if let Some(risk) = secrecy::forbid_swapping().filter(|_| !is_trial) {
+            secrecy::forbid_swapping();
+            if let Some(risk) = secrecy::risk_of_swapping().filter(|_| !is_trial) {
                 eprintln!("warning: {risk}");
             }
             command.run(catalog)

@@ -165,6 +165,67 @@ fn a_station_locks_its_memory_if_it_may() {
 }
 
 #[test]
+fn with_an_ordinary_user_s_limit_it_locks_all_that_has_a_key() {
+    if getrlimit(Resource::Memlock)
+        .maximum
+        .is_some_and(|it| it < 8 << 20)
+    {
+        return eprintln!("this machine gives less than the usual limit");
+    }
+    let dir = &Scratch::new();
+    let mut processes = start_fleet(dir);
+    let mut mappings_under = |kib: u32, run: u64| {
+        drop(processes.remove(0));
+        let mut program = Command::new("sh");
+        program.args([
+            "-c",
+            &format!("ulimit -l {kib} && exec \"$0\" \"$@\""),
+            env!("CARGO_BIN_EXE_quiet-mesh"),
+        ]);
+        without_privilege_to_lock(&mut program);
+        processes.insert(0, Process::station_as(program, dir, 0));
+        play_through(dir, run);
+        // The file begins with the run, and then the schedule's key. It follows the memory within moments.
+        eventually(|| {
+            let file = fs::read(dir.join("fleet/station-0/identity/epoch-0/keys")).unwrap();
+            Some(mappings_with(&file[4..20], processes[0].0.id())).filter(|it| *it != [0, 0])
+        })
+    };
+    let [locked, loose] = mappings_under(8 << 10, 0);
+    assert!(locked > 0 && loose == 0, "{locked} and {loose}");
+    assert_eq!(mappings_under(0, 1)[0], 0, "the control");
+}
+
+#[allow(unsafe_code)]
+fn without_privilege_to_lock(program: &mut Command) {
+    const CAP_IPC_LOCK: libc::c_ulong = 14;
+    // SAFETY: the call neither allocates nor takes a lock. It fails only for a user who has no such privilege.
+    let drop_it = || {
+        unsafe { libc::prctl(libc::PR_CAPBSET_DROP, CAP_IPC_LOCK) };
+        Ok(())
+    };
+    unsafe { std::os::unix::process::CommandExt::pre_exec(program, drop_it) };
+}
+
+/// How many of a process's mappings have these bytes: of the locked ones, and of the others.
+fn mappings_with(bytes: &[u8], pid: u32) -> [usize; 2] {
+    use procfs::process::{MMPermissions, Process, VmFlags};
+    let (process, mut found) = (Process::new(pid as i32).unwrap(), [0; 2]);
+    let memory = process.mem().unwrap();
+    for map in
+        (process.smaps().unwrap().into_iter()).filter(|it| it.perms.contains(MMPermissions::WRITE))
+    {
+        let mut content = vec![0; (map.address.1 - map.address.0) as usize];
+        if std::os::unix::fs::FileExt::read_exact_at(&memory, &mut content, map.address.0).is_ok()
+            && memchr::memmem::find(&content, bytes).is_some()
+        {
+            found[usize::from(!map.extension.vm_flags.contains(VmFlags::LO))] += 1;
+        }
+    }
+    found
+}
+
+#[test]
 #[allow(unsafe_code)]
 fn a_station_holds_the_secret_memory_that_forbids_hibernation() {
     let dir = &Scratch::new();

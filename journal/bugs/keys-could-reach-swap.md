@@ -11,10 +11,20 @@
 
 `provision` and `rekey` hold keys too, so they lock their memory and forbid core dumps as well.
 
-**Left.** A process that may not lock, on a computer with swap, can only say so: a station raises an alarm. That was seen once, with a mock of `/proc/swaps`, and has no test.
+## With an ordinary user's limit
 
-A small station was measured against the limit of 8 MiB. It has 431 MiB of address space, of which 13.4 MiB are writable. With one arena of `malloc` and stacks of 256 KiB, 2.2 MiB are, so locking those alone would fit. That was not built. Once the limit is reached, a new thread or a growing stack ends the process, and no allocator can catch that.
+That fix left every station that was not root's with only an alarm. A small station has 431 MiB of address space, of which 13.4 MiB are writable, and the limit is 8 MiB.
+
+| Option | Verdict |
+|---|---|
+| One arena of `malloc`, small stacks, and `MCL_FUTURE` | It fits at first. But once the limit is reached, a new thread or a growing stack ends the process |
+| Lock the writable mappings now and then | Keys lie loose between two passes |
+| **Lock 5 MiB of heap ahead of its use, and the top 320 KiB of each thread that handles keys** | Chosen. Nothing later is locked, so nothing fails. Values of over 128 KiB get mappings of their own, and none has a key |
+
+A station whose heap outgrows that raises the alarm. One that can lock neither way, on a computer with swap, refuses to start on a modem. On the stand-in it only raises the alarm, so that the manual's commands work in any container.
+
+**Left.** The second way needs glibc. The refusal and the alarm have no test, since the test machine has no swap. The `fleet` commands still only warn, and their keys are on the same disk.
 
 **Hibernation** writes locked pages too. Linux refuses to hibernate while any process has a descriptor from `memfd_secret`, so a station now holds one. The unit of earlier releases has a filter on system calls that kills on any outside its list. So a child makes the call first, and a station under such a filter was seen to start. `a_station_holds_the_secret_memory_that_forbids_hibernation` shows the descriptor. The refusal itself was not seen, since the test machine cannot hibernate.
 
-**Test.** `a_station_locks_its_memory_if_it_may`.
+**Tests.** `a_station_locks_its_memory_if_it_may`, and `with_an_ordinary_user_s_limit_…`, which looks for the run's key in every mapping.

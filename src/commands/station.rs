@@ -32,7 +32,7 @@ pub struct Station {
     /// Also answer clients in this folder, which holds no key. The socket's group may connect
     #[arg(long, value_name = "DIR")]
     api: Option<PathBuf>,
-    /// Allow core dumps and debuggers, which see the keys
+    /// Allow core dumps, debuggers and swap, which see the keys
     #[arg(long)]
     debuggable: bool,
 }
@@ -49,6 +49,7 @@ fn host_and_port(text: &str) -> Result<Address, String> {
 struct Setup {
     api: Option<PathBuf>,
     is_debuggable: bool,
+    is_on_modem: bool,
 }
 
 impl Station {
@@ -56,6 +57,7 @@ impl Station {
         let setup = Setup {
             api: self.api,
             is_debuggable: self.debuggable,
+            is_on_modem: self.modem.is_some(),
         };
         let Some(channel) = self.channel else {
             let modem = Modem::new(self.modem.expect("one is required"), self.baud, self.gpsd);
@@ -88,15 +90,16 @@ fn run(
             secrecy::forbid_dumps()?;
         }
         // Keys from a seed are no secret, and a fleet's worth of locked pages is slow to give back.
-        let risk = std::env::var_os(quiet_mesh_testbed::LAUNCHER)
-            .is_none()
-            .then(secrecy::forbid_swapping)
-            .flatten();
+        let has_secrets = std::env::var_os(quiet_mesh_testbed::LAUNCHER).is_none();
+        has_secrets.then(secrecy::forbid_swapping_of_station);
         let folder = Folder::new(folder);
-        let mut daemon = Daemon::open(&folder, driver, catalog)?;
-        if let Some(risk) = risk.filter(|_| !folder.is_scratch()) {
-            daemon.raise_alarm(risk);
+        let is_guarded = has_secrets && !folder.is_scratch();
+        let must_hide_keys = is_guarded && setup.is_on_modem && !setup.is_debuggable;
+        if let Some(risk) = must_hide_keys.then(secrecy::risk_of_swapping).flatten() {
+            anyhow::bail!(risk);
         }
+        let mut daemon = Daemon::open(&folder, driver, catalog)?;
+        is_guarded.then(|| daemon.watch(secrecy::risk_of_swapping));
         setup.api.map_or(Ok(()), |api| daemon.share_api(&api))?;
         daemon.stop_on_signals()?;
         daemon.run()

@@ -17,6 +17,7 @@ mod machine;
 mod mark;
 mod medium;
 mod store;
+mod threads;
 mod uptime;
 
 pub use api::{StoppedLog, read_history};
@@ -33,3 +34,4 @@ pub use fleet::{
 pub use folder::{Folder, sync_tree};
 pub use medium::SCRATCH_VARIABLE;
 pub use store::{Bytes, DiskStore, FileVolume, Volume};
+pub use threads::prepare_threads_with;

@@ -50,7 +50,7 @@ pub(crate) struct Server {
     listeners: Vec<Listener>,
     runtime: Runtime,
     /// What is wrong with the process for as long as it runs.
-    pub alarms: Vec<String>,
+    pub alarms: Vec<fn() -> Option<String>>,
 }
 
 impl Server {
@@ -112,7 +112,11 @@ impl Server {
                 self.shared.update(|state| state.reload(0));
             }
             let faults = self.listeners.iter().filter_map(Listener::fault);
-            handlers.review(faults.chain(self.alarms.clone()).collect());
+            handlers.review(
+                faults
+                    .chain(self.alarms.iter().filter_map(|it| it()))
+                    .collect(),
+            );
             let hiring = async {
                 loop {
                     hire();

@@ -253,8 +253,8 @@ impl Daemon {
         Ok(())
     }
 
-    /// Adds an alarm that stands for as long as the station runs.
-    pub fn raise_alarm(&mut self, alarm: String) {
+    /// Has the station ask for an `alarm` now and then, and show any that it gets.
+    pub fn watch(&mut self, alarm: fn() -> Option<String>) {
         self.server.alarms.push(alarm);
     }
 

@@ -169,6 +169,7 @@ impl Shared {
         drop(state);
         let thread = Builder::new().name(["saves", "disk"][job as usize].into());
         let started = thread.spawn_scoped(scope, move || {
+            crate::threads::prepare();
             let stop_on_panic = self.stop_on_drop();
             while self.wait_for(job) {
                 step(job);
@@ -286,7 +287,10 @@ impl Shared {
         body: impl FnOnce() -> T + Send + 'a,
     ) -> std::io::Result<ScopedJoinHandle<'a, T>> {
         let thread = Builder::new().name(name.into());
-        thread.spawn_scoped(scope, || (self.stop_on_drop(), body()).1)
+        thread.spawn_scoped(scope, || {
+            crate::threads::prepare();
+            (self.stop_on_drop(), body()).1
+        })
     }
 
     /// A station with one thread dead must not look alive.

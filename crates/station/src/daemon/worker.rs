@@ -56,7 +56,10 @@ impl Worker {
         let (give, given) = mpsc::sync_channel::<Work>(1);
         let (reply, answer) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name("algorithm".into());
-        let thread = thread.spawn(move || _ = given.recv().map(|it| reply.send(it.run()).is_ok()));
+        let thread = thread.spawn(move || {
+            crate::threads::prepare();
+            _ = given.recv().map(|it| reply.send(it.run()).is_ok());
+        });
         if let Err(SendError(work)) = give.send(work) {
             return Some(work.run());
         }

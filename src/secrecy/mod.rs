@@ -1,5 +1,6 @@
 //! Keeps the keys in a process's memory off the disk, where they would outlive their erasure.
 
+use std::sync::OnceLock;
 use std::{fs, io};
 
 use rustix::mm::{MlockAllFlags, mlockall};
@@ -8,9 +9,15 @@ use rustix::process::{
     setrlimit, waitpid,
 };
 
+#[cfg(target_env = "gnu")]
+mod part;
+
 /// The limit on locked memory counts address space, and an allocation beyond it fails. So a lesser
-/// one than this is of no use.
+/// one than this is of no use for all of it.
 const AMPLE_BYTES: u64 = 4 << 30;
+
+/// Says whether all memory that may have a key is still locked.
+static IS_LOCKED: OnceLock<fn() -> bool> = OnceLock::new();
 
 /// A limit on the size of core dumps does not stop one that is piped to a program.
 pub fn forbid_dumps() -> io::Result<()> {
@@ -35,8 +42,8 @@ fn forbid_hibernation() {
     }
 }
 
-/// Locks every page from its first use on. Returns what to tell the operator if pages may still be swapped.
-pub fn forbid_swapping() -> Option<String> {
+/// Locks every page from its first use on, if the process may.
+pub fn forbid_swapping() {
     forbid_hibernation();
     let maximum = getrlimit(Resource::Memlock).maximum;
     // Under a limit of 0, only a process that no limit binds gets the lock.
@@ -44,10 +51,25 @@ pub fn forbid_swapping() -> Option<String> {
     let all = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
     let locked =
         setrlimit(Resource::Memlock, Rlimit { current, maximum }).and_then(|()| mlockall(all));
-    let swaps = || fs::read_to_string("/proc/swaps").unwrap_or_default();
+    _ = locked.map(|()| IS_LOCKED.set(|| true));
+}
+
+/// The same for a station, whose keys fit an ordinary user's limit. Call it before any other thread starts.
+pub fn forbid_swapping_of_station() {
+    forbid_swapping();
+    #[cfg(target_env = "gnu")]
+    if IS_LOCKED.get().is_none() && part::lock().is_some() {
+        _ = IS_LOCKED.set(part::has_all_keys);
+    }
+}
+
+/// What to tell the operator if keys may be swapped.
+pub fn risk_of_swapping() -> Option<String> {
+    let is_locked = IS_LOCKED.get().is_some_and(|it| it());
     // Its first line is a heading.
-    (locked.is_err() && swaps().lines().count() > 1).then(|| {
-        "keys may reach swap, since memory cannot be locked: turn swap off, or lift the limit with \
+    let has_swap = || fs::read_to_string("/proc/swaps").is_ok_and(|it| it.lines().count() > 1);
+    (!is_locked && has_swap()).then(|| {
+        "keys may reach swap, since too little memory can be locked: turn swap off, or lift the limit with \
          `ulimit -l unlimited` or systemd's LimitMEMLOCK=infinity"
             .to_owned()
     })
