@@ -54,7 +54,7 @@ pub(super) struct History {
     control: Option<Control>,
     /// The first run whose proposal has named the change that is under way.
     named_in: Option<Run>,
-    /// The last in which stores were lost.
+    /// The last in which many stores were lost.
     lost_in: Option<Run>,
     /// One of the two in [`recoveries`](super::recoveries), after which twins may differ.
     pub has_met_a_known_issue: bool,
@@ -224,14 +224,17 @@ impl History {
                 has_backup,
                 keeps_mark,
             } => {
-                self.lost_in = Some(world.run);
+                // Fewer leave a quorum that needs no rover.
+                let are_many = 4 * ids.len() > ground.relays.len();
+                self.lost_in = self.lost_in.max(are_many.then_some(world.run));
                 for id in ids.into_iter().filter(|it| left.contains(it)) {
                     let (station, backup) = (station(world, id), self.backups.get(&id));
                     let backup = backup.filter(|_| has_backup).map(|it| it.store.clone());
                     let mark = station.host.mark.as_ref().filter(|_| keeps_mark);
                     let mark = mark.map(|it| Record::Mark.decode::<MarkRecord>(it).unwrap().mark);
                     let may_have_voted = |run| mark.is_none_or(|it| it.idle_from > run);
-                    self.has_met_a_known_issue |= self.named_in.is_some_and(may_have_voted);
+                    self.has_met_a_known_issue |=
+                        are_many && self.named_in.is_some_and(may_have_voted);
                     station.host.store = backup.unwrap_or_else(MemoryStore::default);
                     station.host.mark.take_if(|_| !keeps_mark);
                     station.restart();
