@@ -2,16 +2,14 @@
 
 use alloc::vec::Vec;
 
-use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, VerifyingKey};
+use ed25519_dalek::{SIGNATURE_LENGTH, Signer};
 use serde::{Deserialize, Serialize};
 
+use super::form::Form;
 use super::sealed::{CampKey, Report, Secret};
 use crate::fleet::hash;
-use crate::fleet::lengths::reports::{ANSWERS_A_BYTE, ANSWERS_HEAD_LEN};
-use crate::{Fleet, Run, StationId, TAG_LEN};
-
-/// After so many windows the pages skip a turn, so that a rover which is on at one hour of each day meets its own.
-const WINDOWS_IN_STEP: Run = 61;
+use crate::fleet::lengths::reports::ANSWERS_A_BYTE;
+use crate::{Fleet, Run, StationId};
 
 /// The nonce shares four bytes with the age of the last backup, in windows.
 const NONCE_BITS: u32 = 24;
@@ -37,19 +35,6 @@ pub struct Answer {
     secret: Secret,
 }
 
-/// What a gateway must know of the fleet to read one window, and to answer it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Form {
-    /// That window's.
-    pub run: Run,
-    /// Whether every rover has a [key of its own](super::ReportKey).
-    pub has_keys: bool,
-    rest: Run,
-    /// The rovers that are answered. A large fleet's take turns.
-    page: Vec<StationId>,
-}
-
 /// One gateway's answers to the reports of one window. Hand it to the station only once all that they say is saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,35 +46,6 @@ pub struct Acknowledgement {
     answers: Vec<u8>,
     /// So that neither a stolen rover nor another client of the station can have a record called delivered.
     signature: Vec<u8>,
-}
-
-impl Form {
-    /// That of the window in `run`.
-    pub fn of(fleet: &Fleet, run: Run, has_keys: bool) -> Form {
-        let (pages, window) = (pages(fleet), run / fleet.rest());
-        let page = ((window + window / WINDOWS_IN_STEP) % pages as Run) as usize;
-        let rovers = (0..fleet.roles().len() as StationId).filter(|&id| fleet.is_rover(id));
-        let len = fleet.rovers().div_ceil(pages);
-        Form {
-            run,
-            has_keys,
-            rest: fleet.rest(),
-            page: rovers.skip(page * len).take(len).collect(),
-        }
-    }
-
-    /// What base camp signs. A rover whose fleet has other rovers or rests by now would misread the `answers`.
-    fn digest(&self, tag: u16, answers: &[u8]) -> [u8; 32] {
-        hash(&("answers", self.run, self.rest, &self.page, tag, answers))
-    }
-
-    fn is_signed(&self, camp: &[u8; 32], (tag, answers): (u16, &[u8]), signature: &[u8]) -> bool {
-        let check = || {
-            let signature = Signature::from_slice(signature)?;
-            VerifyingKey::from_bytes(camp)?.verify_strict(&self.digest(tag, answers), &signature)
-        };
-        check().is_ok()
-    }
 }
 
 impl Answer {
@@ -207,10 +163,4 @@ pub(super) fn unpack(
 /// That of the window in `run`.
 fn name(run: Run) -> [u8; 4] {
     (run as u32).to_le_bytes()
-}
-
-/// The windows from one answer to a rover's next.
-pub(super) fn pages(fleet: &Fleet) -> usize {
-    let room = fleet.class().report_row_len() - 1 - ANSWERS_HEAD_LEN - SIGNATURE_LENGTH - TAG_LEN;
-    fleet.rovers().div_ceil(room * ANSWERS_A_BYTE)
 }

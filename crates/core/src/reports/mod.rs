@@ -8,6 +8,7 @@
 mod answers;
 mod assembler;
 mod copies;
+mod form;
 mod reporter;
 mod sealed;
 #[cfg(test)]
@@ -18,8 +19,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::answers::{Acknowledgement, Answer, Form};
+pub use self::answers::{Acknowledgement, Answer};
 pub use self::assembler::{Assembler, Link, Taken};
+pub use self::form::Form;
 pub use self::reporter::{Heard, Offer, Progress, Queued, RecordFate, RecordRefusal, Reporter};
 pub use self::sealed::{CampKey, Report, ReportKey};
 pub use crate::fleet::lengths::reports::REPORT_BYTES;

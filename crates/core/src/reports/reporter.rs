@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::{self, Acknowledgement, Verdict};
 use super::copies::{Copies, SavedCopies};
+use super::form;
 use super::sealed::{Batch, ORIGIN, Report, ReportKey, Sealed, Secret};
 use super::{Condition, MAX_RECORD_LEN, PLACES_A_RUN, Record};
 use crate::{Fleet, Run, StationId, TAG_LEN};
@@ -367,7 +368,7 @@ impl Reporter {
         if !self.is_begun {
             self.begin_batch(
                 self.batch.start,
-                BATCH_BYTES.min(BATCH_SYMBOLS * answers::pages(fleet) * symbol_len),
+                BATCH_BYTES.min(BATCH_SYMBOLS * form::pages(fleet) * symbol_len),
             );
         }
         let waiting = self.waiting().0 as u16;
@@ -439,7 +440,7 @@ impl Reporter {
 
     /// Takes a window of `fleet`. Returns the places of the records that it no longer keeps.
     pub fn hear(&mut self, fleet: &Fleet, heard: &Heard) -> Vec<u64> {
-        let (offer, patience) = (&heard.offer, PATIENCE * answers::pages(fleet));
+        let (offer, patience) = (&heard.offer, PATIENCE * form::pages(fleet));
         self.sent.retain(|it| it.0 < heard.run);
         if heard.was_carried {
             (self.sent).push_back((heard.run, offer.sealed.secret, offer.batch));

@@ -38,7 +38,7 @@ fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_i
         it.is_camp = id == 0;
         it
     }));
-    assert_eq!(answers::pages(&fleet), 4);
+    assert_eq!(form::pages(&fleet), 4);
     for run in 0..30 {
         let offers = Vec::from_iter(rovers.iter_mut().map(|it| offer(it, &fleet)));
         let form = Form::of(&fleet, run, true);
@@ -68,7 +68,7 @@ fn a_large_fleet_s_rovers_are_answered_by_turns_and_a_copy_takes_no_answer_for_i
 #[test]
 fn a_rover_that_is_on_at_one_hour_of_each_day_meets_its_page() {
     let fleet = fleet(800, 128);
-    assert_eq!(answers::pages(&fleet), 2);
+    assert_eq!(form::pages(&fleet), 2);
     let packed = |run| postcard::to_allocvec(&Form::of(&fleet, run, true)).unwrap();
     let is_first_page = |run| !packed(run).ends_with(&postcard::to_allocvec(&799_u16).unwrap());
     for hour in 0..144 {
