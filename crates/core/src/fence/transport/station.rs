@@ -54,7 +54,7 @@ pub(crate) struct Fenced {
     heard: Option<Heard>,
     last_report: Option<RunReport>,
     last_preface: Preface,
-    /// That of the last run, if a fixed station saw it decided.
+    /// That of the last run, if a fixed station saw it decided, or a rover did and it was idle.
     decided_header: Option<Header>,
 }
 
@@ -175,7 +175,11 @@ impl Carrier for Fenced {
         let Some(mut round) = self.round.take() else {
             return;
         };
-        self.decided_header = round.sealed_header.filter(|_| round.player.is_decided());
+        // A rover is told nothing of an idle run. But a change is refused unless its station has seen the last run
+        // commit, and that must not depend on whether others have entered.
+        let idle = (round.proposal.as_ref().filter(|_| is_untold))
+            .and_then(|it| it.snapshot.header().copied());
+        self.decided_header = (round.sealed_header.or(idle)).filter(|_| round.player.is_decided());
         if let (Some(relay_state), Player::Relay(relay)) = (&mut self.relay_state, &round.player) {
             relay_state.end_run(relay, round.preface.as_ref(), self.decided_header.is_some());
             // It may only have been jammed in the roll call, or have missed that.

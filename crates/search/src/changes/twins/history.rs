@@ -21,6 +21,7 @@ use super::{Control, RUNS};
 pub(super) enum Event {
     LosePower(Vec<StationId>),
     StartAll,
+    RestartCamp,
     /// Parts these relays from the other stations, or with none mends that.
     Cut(Vec<StationId>),
     Disk(StationId, Disk),
@@ -84,6 +85,12 @@ impl History {
             if rng.random_bool(0.15) {
                 let ids = ground.relays.choose_multiple(rng, 3).copied().collect();
                 add(*pledged.choose(rng).unwrap(), Event::LosePower(ids));
+            }
+            if ground.is_camp_on && rng.random_bool(0.15) {
+                add(
+                    rng.random_range(0..2) * rng.random_range(blocks.clone()),
+                    Event::RestartCamp,
+                );
             }
             if rng.random_bool(0.4) {
                 let mends = [Event::StartAll, Event::Cut(Vec::new()), Event::PutUpSpares];
@@ -210,6 +217,7 @@ impl History {
                     (!station.is_up()).then(|| station.restart());
                 }
             }
+            Event::RestartCamp => station(world, CAMP).restart(),
             Event::Cut(ids) => {
                 self.cut = ids;
                 self.lay_cut(world);

@@ -56,8 +56,15 @@ fn play(seed: u64, control: Option<Control>) -> Result<Coverage, String> {
     let mut count =
         |what, has_happened| *coverage.entry(what).or_default() += u64::from(has_happened);
     while twins[0].world.run < RUNS {
-        // A command that any twin would refuse is given to none.
-        let are_signed = twins.iter().all(|it| it.history.may_sign(&it.world));
+        // A command that a twin refuses while it waits for a recovery is given to none.
+        let may_sign = twins.each_ref().map(|it| it.history.may_sign(&it.world));
+        let are_signed = may_sign == [true; 3];
+        if may_sign.contains(&!may_sign[0]) && !hangs_on_rovers(&ground, &twins) {
+            return Err(format!(
+                "seed {seed}: in run: {}, only some twins refuse a change",
+                twins[0].world.run
+            ));
+        }
         twins
             .iter_mut()
             .for_each(|it| it.play_period(&ground, are_signed));
@@ -75,11 +82,7 @@ fn play(seed: u64, control: Option<Control>) -> Result<Coverage, String> {
         count("runs that posts heard", has(&|it| it.posts != 0));
         count("retries", has(&|it| timing.block(it.block.0).is_retry));
         count("windows", has(&|it| it.block.1 == PhaseKind::Exchange));
-        let commits = twins.each_ref().map(|it| ground.commits(&it.world));
-        count(
-            "runs that hung on rovers",
-            commits.iter().any(|it| *it != commits[0]),
-        );
+        count("runs that hung on rovers", hangs_on_rovers(&ground, &twins));
         // A theft is never starved, so it begins wherever runs commit. Keys and draws then differ.
         if twins
             .iter()
@@ -99,6 +102,12 @@ fn play(seed: u64, control: Option<Control>) -> Result<Coverage, String> {
     let is_forced = |it: &Event| matches!(it, Event::Force(_));
     *coverage.entry("forced votes").or_default() += u64::from(history.events().any(is_forced));
     Ok(coverage)
+}
+
+/// Whether the relays of one have seen other commits than those of another.
+fn hangs_on_rovers(ground: &Ground, twins: &[Twin; 3]) -> bool {
+    let commits = twins.each_ref().map(|it| ground.commits(&it.world));
+    commits.iter().any(|it| *it != commits[0])
 }
 
 impl Twin {

@@ -103,3 +103,17 @@ fn known_issue_a_loss_between_the_vote_for_a_change_and_its_commit_shows_no_rove
 fn known_issue_a_change_that_is_signed_during_the_recovery_s_run_shows_no_rover() {
     assert_hidden((1, PhaseKind::Gather), (0, PhaseKind::Delivery));
 }
+
+/// It restarts as the run begins, so it is no member, and with no other rover the run is idle.
+#[test]
+fn the_operator_s_rover_sees_a_run_commit_whether_or_not_another_is_on() {
+    for on in [1, ROVERS] {
+        let mut world = World::new(&meshes::fenced(ROVERS.into(), 0, 1_000.0, 1), false);
+        (on..ROVERS).for_each(|id| world.stations[usize::from(id)].host.crash());
+        world.play_period(|_| {});
+        world.stations[0].restart();
+        world.play_period(|_| {});
+        let last = world.stations[0].host.node.last_commit();
+        assert_eq!(last.map(|it| it.run), Some(1), "{on}");
+    }
+}
