@@ -73,3 +73,49 @@ fn imports_run_downward() {
         "the control"
     );
 }
+
+/// What decides when a fixed station transmits.
+const DECIDERS: &str = "fence/access fence/transport/lock fence/transport/relay/conduct fence/transport/relay/roll \
+    fence/transport/relay/hearsay fence/transport/relay/naming";
+
+/// What holds a rover's inputs, orders or presence, or reads its frames. `gather` is the module of the rows.
+const OF_ROVERS: &str = "Account Algorithm BlobBuffer Bundle Carrier CellBlob Drafter Entry Gathered Gathering \
+    Header Input Knock Member Order Proposal Relay RelayState Replica ReservationTable RunReport Snapshot Store Text \
+    gather";
+
+#[test]
+fn what_decides_a_transmission_can_name_nothing_of_a_rover() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let named = |part: &str| {
+        let code = code(&source.join(part));
+        assert!(!code.is_empty(), "{part} has moved");
+        let is_named = |name: &&str| words(&code).any(|it| it == *name);
+        Vec::from_iter(OF_ROVERS.split_whitespace().filter(is_named))
+    };
+    for part in DECIDERS.split_whitespace() {
+        assert_eq!(named(part), [""; 0], "{part}");
+    }
+    assert!(
+        named("fence/transport/relay/cell").contains(&"Entry"),
+        "the control"
+    );
+}
+
+/// Its fields are private, so no other part can change the scheduler unless it makes one of its own.
+#[test]
+fn only_a_relay_s_conduct_has_its_scheduler() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let made = |part: &str| {
+        code(&source.join(part))
+            .matches("RelayScheduler::new")
+            .count()
+    };
+    let parts = [
+        "fence/transport/relay/conduct",
+        "fence/transport",
+        "node",
+        "change",
+    ];
+    assert_eq!(parts.map(made), [1, 1, 0, 0]);
+    assert!(!code(&source.join(parts[0])).contains("-> &mut"));
+}

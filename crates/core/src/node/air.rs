@@ -5,8 +5,7 @@ use alloc::vec::Vec;
 
 use super::Node;
 use crate::basics::IS_SMALL;
-use crate::fence::access::Act;
-use crate::fence::timetable::Stage;
+use crate::fence::access::{Act, hold_off};
 use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
 use crate::storage::store::encode;
@@ -73,38 +72,11 @@ impl Node {
             .unwrap_or_default()
     }
 
-    /// The end of any pledge that an earlier start of a fixed station may have given by `time`. Rovers
-    /// count on that one's draws, so this start must neither replace it nor speak in its slots.
-    pub(super) fn end_of_earlier_pledge(&self, time: Time) -> Time {
-        let end = || {
-            let (Time::At { run, slot }, timing) = (time, self.fleet.timing()) else {
-                return None;
-            };
-            self.fleet.index_of(self.id)?;
-            let begun = 0..=timing.block_at(slot)?.index;
-            let last = begun
-                .filter_map(|it| timing.pledge(it).next_back())
-                .next_back()?;
-            let slot = timing.block(last).end_slot();
-            Some(Time::At { run, slot })
-        };
-        end().unwrap_or(time)
-    }
-
-    /// Keeps a fixed station off the air in a `run` whose beacon it has missed, if it last saw the air before the
-    /// end of the decision before. Its keys may be old. It does so whether or not a change is under way, or its
-    /// silence would show that.
+    /// Begins a `run` at `slot`. The clock last read `before`, unless this is its first reading.
     pub(super) fn sit_out_if_unsure(&mut self, run: Run, slot: Slot, before: Option<Time>) {
-        // A client's write dates the store too, and no input may bear on this. Only a run's end dates these.
-        let last_seen = before.or_else(|| self.carrier.as_ref()?.link_estimates()?.stored_at);
-        let decided = || {
-            let timetable = self.fleet.timetable().filter(|_| slot > 0)?;
-            self.fleet.index_of(self.id)?;
-            let slot = timetable.blocks()[timetable.last(Stage::Decision) + 1].first_slot;
-            (run.checked_sub(self.fleet.rest())).map(|run| Time::At { run, slot })
-        };
-        let slot = self.fleet.timing().cutoff_slot;
-        let until = (last_seen < decided()).then_some(Time::At { run, slot });
+        let link_estimates = self.carrier.as_ref().and_then(|it| it.link_estimates());
+        let until =
+            hold_off::in_doubt_until((&self.fleet, self.id), (run, slot), before, link_estimates);
         self.held_off_until = self.held_off_until.max(until);
     }
 

@@ -25,6 +25,7 @@ use crate::algorithms::shown;
 use crate::carrier::{Carrier, Command};
 use crate::chain::Header;
 use crate::crypto::seal::fill;
+use crate::fence::access::hold_off;
 use crate::storage::endorsements::Endorsements;
 use crate::storage::log::standing::Standing;
 use crate::storage::saver::{After, Prepared, Save};
@@ -237,7 +238,10 @@ impl Node {
             self.events.push_back(Event::KeysAdvanced);
         }
         if self.held_off_until.is_none() {
-            self.held_off_until = Some(self.end_of_earlier_pledge(time));
+            self.held_off_until = Some(hold_off::end_of_earlier_pledge(
+                (&self.fleet, self.id),
+                time,
+            ));
         }
         let mut before = self.now.replace(time);
         if core::mem::take(&mut self.starts_over) {

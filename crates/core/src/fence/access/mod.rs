@@ -9,6 +9,7 @@
 mod detour;
 #[cfg(test)]
 mod golden;
+pub(crate) mod hold_off;
 mod loans;
 mod random_stream;
 mod relay_scheduler;

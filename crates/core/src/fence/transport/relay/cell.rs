@@ -5,8 +5,7 @@ use super::context::Context;
 use super::naming::AcceptorList;
 use super::poll::Poll;
 use super::reservation_table::{ReservationTable, Want};
-use crate::fence::Index;
-use crate::fence::access::{CallRequest, RelayScheduler};
+use crate::fence::access::RelayScheduler;
 use crate::fence::frames::{Call, CallRequests, Echo, Entry, Halves, Invitation, Sign};
 use crate::fence::timetable::Block;
 use crate::snapshot;
@@ -49,26 +48,6 @@ impl Cell {
             salt: context.salt,
             calls: calls.collect(),
         })
-    }
-
-    /// Takes those of another cell's `listener`.
-    pub fn hear_call_requests(
-        context: &Context,
-        listener: Index,
-        requests: CallRequests,
-        scheduler: &mut RelayScheduler,
-    ) {
-        for (nth, call) in (1..).zip(requests.calls) {
-            if call.caller == context.station {
-                scheduler.hear_call_request(CallRequest {
-                    listener,
-                    salt: requests.salt,
-                    nth,
-                    call: call.step,
-                    borrowed: call.borrowed,
-                });
-            }
-        }
     }
 
     pub fn invitation(

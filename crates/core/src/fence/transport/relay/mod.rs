@@ -3,6 +3,7 @@
 //!
 //! | Part | Blocks | Leaves to later parts |
 //! |---|---|---|
+//! | `conduct` | All. It has the scheduler and the next three parts, and nothing of any rover | The plan, and whether to play a retry |
 //! | `roll` | The roll call, the verdicts and the raises | Who is up, and the list that it would name |
 //! | `hearsay` | Those, the naming and each watch | Who is down, and whether that needs a retry |
 //! | `naming` | The raises, each naming and the summons | The list of acceptors that it is bound to |
@@ -27,6 +28,7 @@
 
 mod acceptor;
 mod cell;
+mod conduct;
 mod context;
 mod exchange;
 mod gathering;
@@ -44,12 +46,10 @@ use core::hash::{Hash, Hasher};
 
 use self::acceptor::Acceptor;
 use self::cell::Cell;
+use self::conduct::{Conduct, Shortfall};
 pub(super) use self::context::Carryover;
 use self::context::Context;
 use self::gathering::Gathering;
-use self::hearsay::{HeardListener, Hearsay};
-use self::naming::{AcceptorList, BestList};
-use self::roll::Roll;
 use self::route::Route;
 use self::tally::Tally;
 use super::announcements::Holding;
@@ -73,11 +73,7 @@ pub struct Relay {
     context: Context,
     block: Block,
     announcement: Holding,
-    scheduler: RelayScheduler,
-    roll: Roll,
-    hearsay: Hearsay,
-    retry: Retry,
-    naming: BestList,
+    conduct: Conduct,
     /// That of the root whose announcement the rows' marks speak of.
     marked_announcement: Option<u16>,
     cell: Cell,
@@ -87,26 +83,9 @@ pub struct Relay {
     pub(super) spread: spread::Spread,
     /// Its own, until its turn comes.
     entry: Option<u64>,
-    /// As in a [`frames::RetryRequest`].
-    last_list: Option<u8>,
     entries: Tally,
     votes: Tally,
     is_decided: bool,
-}
-
-/// How much of the coming retry a relay plays.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Retry {
-    Unasked,
-    Asked,
-}
-
-impl Retry {
-    fn ask_if(&mut self, has_fault: bool) {
-        if has_fault {
-            *self = Retry::Asked;
-        }
-    }
 }
 
 /// What one fixed station has entered.
@@ -128,7 +107,7 @@ macro_rules! route {
         Route {
             context: &$relay.context,
             block: &$relay.block,
-            distance: $relay.naming.distance(),
+            distance: $relay.conduct.naming().distance(),
         }
     };
 }
@@ -157,15 +136,7 @@ impl Relay {
             _fixed: Fixed::station(),
             block: context.timetable.blocks()[0],
             announcement: Holding::default(),
-            scheduler: RelayScheduler::new(
-                context.layout.clone(),
-                (station, salt),
-                link_estimates.clone(),
-            ),
-            roll: Roll::new(link_estimates),
-            hearsay: Hearsay::new(station),
-            retry: Retry::Unasked,
-            naming: BestList::default(),
+            conduct: Conduct::new(&context, link_estimates),
             marked_announcement: None,
             cell: Cell::new(&context),
             gathering: Gathering::new(&context),
@@ -173,7 +144,6 @@ impl Relay {
             acceptor: None,
             spread: spread::Spread::default(),
             entry: None,
-            last_list: None,
             entries: Tally::default(),
             votes: Tally::default(),
             is_decided: false,
@@ -184,7 +154,7 @@ impl Relay {
     /// The same relay after the runs that have left it this.
     pub(super) fn with(mut self, carryover: Carryover) -> Relay {
         self.context.carryover = carryover;
-        self.last_list = carryover.last_list.filter(|_| carryover.has_past);
+        self.conduct.recall(&self.context);
         self
     }
 
@@ -199,99 +169,48 @@ impl Relay {
             return;
         }
         if self.block.stage == RollCall {
-            (self.roll.attendance().iter())
+            (self.conduct.roll().attendance().iter())
                 .for_each(|&it| self.gathering.add_attendee(&self.context, it));
         }
         self.block = *block;
-        self.scheduler.begin(block);
-        self.settle_list();
+        if self.conduct.enter(&self.context, block) {
+            self.follow_list();
+        }
         let (context, route) = (&self.context, route!(self));
         let timetable = &context.timetable;
-        let follows_absences = timetable.blocks()[block.index - 1].stage == Absences;
-        let is_played = !block.is_retry || self.retry == Retry::Asked;
-        if is_played
-            && (follows_absences
-                || matches!(block.stage, Naming | VoterEntries | Gather | Exchange))
-        {
-            let list = self.naming.best().filter(|_| block.stage != Naming);
-            let acceptors = list.map(|it| it.stations(context)).unwrap_or_default();
-            let lead = list.map_or(0, |it| it.listed.lead);
-            (self.scheduler).take_turns(timetable, (&acceptors, lead), &self.hearsay.speakers);
-        }
+        self.conduct.begin(context, block, self.announcement);
+        let is_played = !block.is_retry || self.conduct.is_asked();
         let is_again = block.nth > 0;
         match block.stage {
-            Raises if !is_again => {
-                let (scheduler, hearsay) = (&self.scheduler, &self.hearsay);
-                let own = self
-                    .roll
-                    .conclude(context, scheduler, hearsay, self.announcement);
-                self.naming.consider(own);
-            }
-            Naming if block.is_retry && self.retry == Retry::Asked => {
-                let own = (self.roll).list_again(context, &self.hearsay, self.announcement);
-                self.naming.reopen(own);
-                (self.naming).offer_to_lead(context, &self.scheduler.roll_call().down());
-            }
-            Invitations => {
-                self.hearsay = Hearsay::new(context.station);
-                (self
-                    .roll
-                    .unlisted(context, self.scheduler.roll_call().was_deaf))
-                .inspect(|&it| self.gathering.add_attendee(context, it));
-            }
+            Invitations => (self.conduct.unlisted(context).iter())
+                .for_each(|&it| self.gathering.add_attendee(context, it)),
             Echoes => self.cell.begin_echoes(context, block),
-            Watch if timetable.begins_watch(block) => {
-                self.hearsay.begin_watch(context.station, block.is_retry);
-                if timetable.follows_spread(block) {
-                    self.retry = Retry::Unasked;
-                }
-            }
-            Watch | Absences => {
-                let (silent, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
-                self.retry.ask_if(is_flood && block.is_retry);
-                // A detour has so few speakers that it must do without each one that has died.
-                if block.stage == Absences && (is_flood || self.retry == Retry::Asked) {
-                    (silent.into_iter())
-                        .for_each(|it| self.scheduler.roll_call_mut().hear_down(it));
-                }
-            }
             // The window's second block only takes the requests of its first outward.
             RetryRequests if is_again && timetable.load().is_window => {}
             RetryRequests => {
-                let (_, is_flood) = self.hearsay.silent(self.scheduler.roll_call());
-                self.last_list.take_if(|_| is_again);
-                let has_rovers = context.layout.colour(context.station).is_some();
-                let lacks = self.naming.outcome().is_some_and(|list| match is_again {
-                    false => context.carryover.has_past && !list.listed.has_senior,
-                    true => self.spread.is_short(has_rovers),
-                });
-                self.retry = Retry::Unasked;
-                self.retry.ask_if(self.exchange.has_been_slow(context));
-                (self.retry).ask_if(is_flood || lacks || self.scheduler.is_beside_a_gap());
-            }
-            Summons => {
-                let is_up = |&it: &Index| it == context.station || self.hearsay.has_word_of(it);
-                let acceptors = self.naming.outcome().map(|it| it.stations(context));
-                let first = acceptors.and_then(|it| it.into_iter().flatten().find(is_up));
-                // One that has slept through the watch knows of no fault.
-                let is_calm = self.retry == Retry::Unasked && self.hearsay.has_hearers();
-                if first == Some(context.station) && is_calm {
-                    self.naming.bind();
-                }
+                let has_cell = context.layout.colour(context.station).is_some();
+                let shortfall = Shortfall {
+                    of_spread: is_again && self.spread.is_short(has_cell),
+                    of_exchange: self.exchange.has_been_slow(context),
+                };
+                self.conduct.weigh_retry(context, block, shortfall);
             }
             VoterEntries => self.sign_entry(),
-            Gather if block.is_retry && self.retry == Retry::Asked => self.gathering.recall(route),
+            Gather if block.is_retry && self.conduct.is_asked() => self.gathering.recall(route),
             // It may lack a shore's entries, and would report too few. So it leaves the choice to the retry.
             Pool if timetable.is_quick(block) && self.has_flood_since_watch() => {}
             Pool if !block.is_retry || self.plays_retry() => {
                 let frames = [self.gathering.frames_heard(), self.entries.frames_heard()];
                 let heard = (frames, block.is_retry);
-                let (down, lags) = (self.scheduler.roll_call().down(), self.announcement.lags);
-                let acceptor = (self.naming.bound()).and_then(|list| {
-                    Acceptor::appoint(context, list, &down, &self.hearsay, heard, lags)
+                let (down, lags) = (
+                    self.conduct.scheduler().roll_call().down(),
+                    self.announcement.lags,
+                );
+                let acceptor = (self.conduct.naming().bound()).and_then(|list| {
+                    Acceptor::appoint(context, list, &down, self.conduct.hearsay(), heard, lags)
                 });
                 self.acceptor = acceptor.map(|it| it.after(self.acceptor.take()));
-                self.scheduler
+                self.conduct
                     .appoint(self.acceptor.as_ref().map(|it| it.appointment));
             }
             Offers if !block.is_retry || self.plays_retry() => {
@@ -311,19 +230,19 @@ impl Relay {
                 let mut launch = |it: &Acceptor| it.launch(context, &mut self.spread);
                 let acceptor = self.acceptor.as_ref().filter(|it| launch(it));
                 // One whose draft has lost, or that has a list of its own, would only jam another's.
-                let yields = self.scheduler.roll_call().is_in_minority;
+                let yields = self.conduct.scheduler().roll_call().is_in_minority;
                 let launches = |it: &Acceptor| match timetable.launches_draft(block) {
                     true => it.lock.may_be_chosen(),
                     false if block.is_retry => it.is_chosen(),
                     // With no retry, nothing else would tell a post that the locks have failed.
                     false => (it.is_chosen() || it.lock.may_be_chosen()) && !yields,
                 };
-                (self.scheduler).set_proposer(acceptor.is_some_and(launches));
+                self.conduct.set_proposer(acceptor.is_some_and(launches));
             }
             Spread if is_again => self.spread.recall(),
             Spread => _ = (self.acceptor.as_ref()).map(|it| it.launch(context, &mut self.spread)),
             Exchange if is_played => {
-                let down = self.scheduler.roll_call().down();
+                let down = self.conduct.scheduler().roll_call().down();
                 (self.exchange).begin(context, block, self.gathering.rows(), &down);
             }
             Delivery => self.gathering.blobs.delivers_urgent = self.spread.text().is_none(),
@@ -331,11 +250,11 @@ impl Relay {
                 let is_quorum = |proposal| drafter.is_quorum(proposal, &self.votes());
                 self.is_decided = self.spread.proposal().is_some_and(is_quorum);
             }
-            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
-            | Acknowledgements | Contest | Reports | Blobs | Gather | Pool | Offers | Locks
-            | Count | Beacon | Exchange | Rousing => {}
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests | Watch
+            | Absences | Summons | Acknowledgements | Contest | Reports | Blobs | Gather | Pool
+            | Offers | Locks | Count | Beacon | Exchange | Rousing => {}
         }
-        self.scheduler.retries = self.plays_retry();
+        self.conduct.take_part_in_retry(self.plays_retry());
     }
 
     /// Whether it takes part in the block under way, if that is of a retry.
@@ -344,37 +263,34 @@ impl Relay {
             self.block.stage,
             VoterEntries | Gather | Pool | Offers | Locks
         );
-        self.retry == Retry::Asked && !(chooses && self.spread.follows_own_list())
+        self.conduct.is_asked() && !(chooses && self.spread.follows_own_list())
     }
 
     /// Each station has a slot of its own in the voters' entries, so those are a watch too.
     fn has_flood_since_watch(&self) -> bool {
-        let (roll_call, speakers) = (self.scheduler.roll_call(), self.entries.speakers());
+        let (roll_call, speakers) = (
+            self.conduct.scheduler().roll_call(),
+            self.entries.speakers(),
+        );
         roll_call.is_flood(&roll_call.silent(speakers, speakers.len()))
     }
 
-    /// Ends any naming that is over. After the last, no summons is needed.
-    fn settle_list(&mut self) {
-        let (timetable, index) = (&self.context.timetable, self.block.index);
-        if index <= timetable.first(Naming).index || self.block.stage == Naming {
-            return;
-        }
-        if self.naming.close() {
-            let list = self.naming.outcome();
-            self.spread = spread::Spread::under(list.map(|it| it.name.tag()));
-            let announcement = list.map(|it| it.listed.holdings.announcement);
-            if core::mem::replace(&mut self.marked_announcement, announcement) != announcement {
-                self.gathering.forget_holders();
-            }
-        }
-        if index > timetable.last_naming() {
-            self.naming.bind();
+    /// Takes the outcome of a naming that has just ended.
+    fn follow_list(&mut self) {
+        let list = self.conduct.naming().outcome();
+        self.spread = spread::Spread::under(list.map(|it| it.name.tag()));
+        let announcement = list.map(|it| it.listed.holdings.announcement);
+        if core::mem::replace(&mut self.marked_announcement, announcement) != announcement {
+            self.gathering.forget_holders();
         }
     }
 
     /// Makes its entry as a voter, if it is bound to a list.
     fn sign_entry(&mut self) {
-        if let Some(entry) = self.entry.filter(|_| self.naming.bound().is_some()) {
+        if let Some(entry) = self
+            .entry
+            .filter(|_| self.conduct.naming().bound().is_some())
+        {
             assert!(
                 !self.context.is_barred,
                 "it may have entered under another list"
@@ -398,52 +314,45 @@ impl Relay {
 
     /// The same for a later block, as things stand.
     pub(super) fn plan_ahead(&self, block: &Block, draws: &dyn CellDraws) -> Vec<Act<Step>> {
-        self.scheduler.plan(&self.context.timetable, block, draws)
+        self.conduct
+            .scheduler()
+            .plan(&self.context.timetable, block, draws)
     }
 
     /// What the block's frames are sealed for. With none, it sends filler and opens nothing.
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage.binding() {
             Binding::Nothing => Some(0),
-            Binding::Acceptors => Some(self.naming.outcome()?.name.0),
+            Binding::Acceptors => Some(self.conduct.naming().outcome()?.name.0),
             Binding::Proposal => self.spread.digest(),
         }
     }
 
     /// Writes what it says at `offset` in the block, or returns None for filler. It changes nothing.
     pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
-        let (context, block, scheduler, route) =
-            (&self.context, &self.block, &self.scheduler, route!(self));
+        let (context, block, scheduler, route) = (
+            &self.context,
+            &self.block,
+            self.conduct.scheduler(),
+            route!(self),
+        );
         let out = Outgoing {
             format: context.format(),
             sign: context.sign,
             body,
         };
         match block.stage {
-            RollCall => out.emit(&Roll::answer(context, scheduler, offset)?),
-            Verdicts => out.emit(&self.roll.verdict(scheduler, &self.hearsay)?),
-            Raises if block.nth == 0 => out.emit(&Roll::raise(scheduler)),
-            Raises => out.emit(&frames::RaiseAndNaming {
-                raise: Roll::raise(scheduler),
-                naming: self.naming_frame(),
-            }),
-            Naming => out.emit(&self.naming_frame()),
+            RollCall | Verdicts | Raises | Naming | Watch | Absences | RetryRequests | Summons => {
+                self.conduct.frame(route, offset, out)
+            }
             CallRequests => out.emit(&Cell::call_requests(context, scheduler)?),
             Acknowledgements => out.emit(&frames::Acknowledgement),
             Invitations => out.emit(&Cell::invitation(
                 context,
-                self.naming.outcome()?,
+                self.conduct.naming().outcome()?,
                 scheduler,
             )),
             Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
-            Watch => out.emit(&self.hearsay.heard()),
-            Absences => out.emit(&self.hearsay.down(scheduler.roll_call())),
-            RetryRequests => out.emit(&frames::RetryRequest {
-                asks: self.retry == Retry::Asked,
-                last_list: self.last_list,
-                list: self.naming.outcome().map(|it| it.name.tag()),
-            }),
-            Summons => out.emit(&self.naming.bound().map(|_| frames::Summons)?),
             VoterEntries => out.emit::<frames::VoterEntries>(&self.entries.frame(route, offset)?),
             Pool if block.asker(offset).is_some() && !self.acceptor.as_ref()?.asks => None,
             Pool if block.asker(offset).is_some() => {
@@ -468,13 +377,6 @@ impl Relay {
             Rousing => out.emit(&frames::Rousing),
             // Its calls are filler, and the beacon has frames of its own.
             Gossip | Silence | Contest | Blobs | Beacon => None,
-        }
-    }
-
-    fn naming_frame(&self) -> frames::Naming {
-        frames::Naming {
-            down: self.hearsay.down(self.scheduler.roll_call()),
-            list: self.naming.best().map(|it| it.listed.clone()),
         }
     }
 
@@ -516,41 +418,8 @@ impl Relay {
         // Each is an error only in a block in which the frame must be from such a sender.
         let (sign, station, rover) = (frame.sign, frame.station(), frame.rover());
         match block.stage {
-            RollCall => {
-                let (from, answer): (_, frames::RollAnswer) = (station?, frame.parse()?);
-                self.hearsay.note(context, from);
-                if (self.scheduler.roll_call_mut()).hear(offset, from, answer.reply) {
-                    self.roll.hear_answer(context, from, sign, answer);
-                }
-            }
-            Verdicts => {
-                let (station, scheduler) = (station?, &mut self.scheduler);
-                let verdict: frames::Verdict =
-                    frame.parse_with_roll(context.layout.roll(station).len())?;
-                let listener = HeardListener {
-                    station,
-                    sign,
-                    heard: verdict.heard,
-                };
-                self.hearsay.note(context, station);
-                (self.roll).hear_verdict(context, listener, &verdict, scheduler, &mut self.hearsay);
-            }
-            Raises if block.nth == 0 => {
-                let (from, raise) = (station?, frame.parse()?);
-                self.hearsay.note(context, from);
-                self.roll.hear_raise(from, sign, raise, &mut self.scheduler);
-            }
-            Raises => {
-                let (from, frames::RaiseAndNaming { raise, naming }) = (station?, frame.parse()?);
-                self.roll.hear_raise(from, sign, raise, &mut self.scheduler);
-                // Its raise counts even over a link that works one way.
-                _ = self.hear_naming(from, naming);
-            }
-            Naming => self.hear_naming(station?, frame.parse()?)?,
-            CallRequests => {
-                Cell::hear_call_requests(context, station?, frame.parse()?, &mut self.scheduler)
-            }
-            Acknowledgements => self.scheduler.hear_acknowledgement(offset, station?),
+            RollCall | Verdicts | Raises | Naming | CallRequests | Acknowledgements | Watch
+            | Absences | RetryRequests | Summons => self.conduct.hear(route, offset, frame)?,
             Contest if context.timetable.contest(block) == Some(timetable::Contest::Knocks) => {
                 rover?;
                 self.cell.hear_knock(sign);
@@ -563,23 +432,6 @@ impl Relay {
             Blobs => {
                 let frames::CellBlob { blob } = frame.parse()?;
                 self.gathering.blobs.hear(blob, None, false);
-            }
-            Watch => (self.hearsay).hear_heard(route, (station?, sign), frame.parse()?),
-            Absences => {
-                let (from, down): (_, frames::Down) = (station?, frame.parse()?);
-                self.hearsay.hear_heard(route, (from, sign), down.heard);
-                (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
-            }
-            RetryRequests => {
-                let request: frames::RetryRequest = frame.parse()?;
-                // Parts that had different texts have been apart, so one may lack the other's snapshot.
-                let last_list = &mut self.last_list;
-                let was_apart =
-                    (request.last_list).is_some_and(|it| it != *last_list.get_or_insert(it));
-                // Two lists in each other's reach would share their slots. The retry's naming makes them one.
-                let list = self.naming.outcome().map(|it| it.name.tag());
-                let is_apart = request.list.zip(list).is_some_and(|(a, b)| a != b);
-                self.retry.ask_if(request.asks || was_apart || is_apart);
             }
             Pool if let Some(place) = block.asker(offset) => {
                 self.gathering.hear_lacked(place, frame.parse()?)
@@ -596,11 +448,10 @@ impl Relay {
                     None => self.gathering.hear(route, &frame.parse()?),
                 }
             }
-            Summons => self.naming.bind(),
             VoterEntries => {
                 // A neighbour's entry is as good as the summons.
                 (self.entries).hear(route, station?, frame.parse::<frames::VoterEntries>()?);
-                self.naming.bind();
+                self.conduct.bind();
                 self.sign_entry();
             }
             Offers | Locks => {
@@ -634,22 +485,6 @@ impl Relay {
         Ok(())
     }
 
-    fn hear_naming(&mut self, from: Index, frame: frames::Naming) -> Result<(), Discard> {
-        let (context, roll_call) = (&self.context, self.scheduler.roll_call_mut());
-        self.hearsay.note(context, from);
-        self.hearsay
-            .hear_down(context, from, &frame.down, roll_call)?;
-        (self.naming).consider(
-            frame
-                .list
-                .and_then(|it| AcceptorList::heard(context, from, it)),
-        );
-        if self.block.is_retry {
-            (self.naming).offer_to_lead(context, &roll_call.down());
-        }
-        Ok(())
-    }
-
     /// Whether it holds the root's announcement.
     fn is_holder(&self) -> bool {
         (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement.tag))
@@ -660,11 +495,7 @@ impl Relay {
 impl Relay {
     /// Takes a fix as the roll call begins. Returns whether that needs another plan.
     pub(super) fn take_fix(&mut self, fix: Place, error_m: f64) -> bool {
-        let is_news = self.roll.take_fix(&self.context, fix, error_m);
-        if is_news {
-            self.scheduler.take_fix(self.roll.link_estimates());
-        }
-        is_news
+        self.conduct.take_fix(&self.context, fix, error_m)
     }
 
     pub(super) fn tag_announcement(&mut self, holding: Holding) {
@@ -673,7 +504,7 @@ impl Relay {
 
     /// Has it take a name from any frame, as a thief would.
     pub(super) fn make_credulous(&mut self) {
-        self.hearsay.is_credulous = true;
+        self.conduct.make_credulous();
     }
 
     /// Takes the entry of the rover that is parked as this station. The naming is over before a row
@@ -717,16 +548,16 @@ impl Relay {
 
     /// What it has promised and been promised.
     pub fn scheduler(&self) -> &RelayScheduler {
-        &self.scheduler
+        self.conduct.scheduler()
     }
 
     /// What it has measured. It begins the next run with these, and saves them as they change.
     pub fn link_estimates(&self) -> &LinkEstimates {
-        self.roll.link_estimates()
+        self.conduct.roll().link_estimates()
     }
 
     pub(super) fn was_heard_badly(&self) -> bool {
-        self.roll.was_heard_badly()
+        self.conduct.roll().was_heard_badly()
     }
 
     /// The rovers' entries that it has heard of.
@@ -773,22 +604,19 @@ impl Relay {
 
     /// The snapshot that the likely proposers hold, and the root's announcement.
     pub(super) fn acceptors_holdings(&self) -> Option<Holdings> {
-        Some(self.naming.best()?.listed.holdings)
+        Some(self.conduct.naming().best()?.listed.holdings)
     }
 
     /// Whether the root has its announcement, if that is another station.
     pub(super) fn root_has_announcement(&self) -> Option<bool> {
-        (self.naming.distance() > 0).then(|| self.is_holder())
+        (self.conduct.naming().distance() > 0).then(|| self.is_holder())
     }
 }
 
 /// All that bears on entries, proposals and votes.
 impl Hash for Relay {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.context.is_barred, self.naming.best().map(|it| it.name)).hash(state);
-        (self.naming.state(), self.retry).hash(state);
-        (self.roll.answers(), &self.hearsay).hash(state);
-        (self.scheduler.opening().is_some(), &self.cell).hash(state);
+        (self.context.is_barred, &self.conduct, &self.cell).hash(state);
         self.rows().rows().for_each(|it| it.hash(state));
         (self.entry, self.entries(), self.votes(), self.is_decided).hash(state);
         (self.gathering.frames_heard(), self.blob_buffer()).hash(state);
