@@ -40,8 +40,6 @@ pub struct RelaySettings {
     pub k: Option<u8>,
     /// Rovers are hidden from posts that are this much deafer than they are. The muffled rule never has less than its default.
     pub deaf_db: Option<f64>,
-    /// The relays that may lose power with rovers still hidden from those. A fence that stands and does not say has none.
-    pub deaf_k: Option<u8>,
     /// The share of the relays that may be down, with nearly all of the floor still served.
     pub bears: Option<f64>,
     /// The fewest colours that a new fence gets.

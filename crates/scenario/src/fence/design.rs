@@ -39,8 +39,6 @@ const ROUGH_BEARS: (f64, f64) = (0.15, 0.07);
 const THIN_COLOURS: (f64, f64) = (1.29, 18.0);
 /// In rovers' ranges. A longer floor has a longer table to carry, and so less air to spend on colours.
 const LONG_FLOOR: f64 = 160.0;
-/// The muffle that gives deaf posts one more cover with the fewest relays.
-const STEPS_A_FAILURE: u8 = 4;
 const WIDTH_SAMPLES: usize = 1_000;
 
 impl Scenario {
@@ -59,9 +57,8 @@ impl Scenario {
                 let deaf_db = asked.deaf_db.unwrap_or(0.0).max(muffled.deaf_db);
                 // Covers must go as much further past a listener as the posts are deafer.
                 let more = ((deaf_db - muffled.deaf_db) / muffled.step_db).ceil() as u8;
-                let spare = STEPS_A_FAILURE.saturating_mul(asked.deaf_k.unwrap_or(0));
                 Design {
-                    muffle: muffled.muffle.saturating_add(more).saturating_add(spare),
+                    muffle: muffled.muffle.saturating_add(more),
                     deaf_db,
                     ..muffled
                 }
@@ -92,7 +89,7 @@ impl Scenario {
             survey_m: asked.survey_error_m.unwrap_or(scale * usual.survey_m),
             travel_m,
             k,
-            deaf_k: asked.deaf_k.unwrap_or(muffled.deaf_k).min(k),
+            deaf_k: muffled.deaf_k.min(k),
             ..usual
         };
         if self.impairments.channel == Channel::Sinr {
@@ -184,7 +181,7 @@ impl Scenario {
     }
 
     /// Only covers that pass a listener gain by more reach.
-    pub(super) fn is_thin(&self) -> bool {
+    fn is_thin(&self) -> bool {
         self.relays.thin != Some(false)
             && self.relays.rule != Some(FenceRule::Plain)
             && self.impairments.channel != Channel::Sinr

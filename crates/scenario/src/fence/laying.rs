@@ -47,10 +47,6 @@ impl Scenario {
         if self.relays.deaf_db.is_none() {
             self.allow_for_ground();
         }
-        if self.is_thin() && self.relays.deaf_db.is_none() {
-            let k = self.wanted_design().k;
-            self.relays.deaf_k.get_or_insert(k);
-        }
         let fence = self.new_fence(self.design(), self.aim())?;
         let parked = self.ids(|it| it.is_in_fence() && it.role == Role::Rover);
         for (id, first) in parked.into_iter().map(usize::from).zip(&fence.stations) {
