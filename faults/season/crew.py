@@ -68,8 +68,8 @@ class Crew:
         self.due: str | None = None
         # The latest folder with the operator key, and by epoch those with the scenario.
         self.with_key, self.scenarios = FLEET, {0: FLEET}
-        # The commands of two operators who work at once. Each stays until its change is in force.
-        self.contest: list[asyncio.Task[None]] = []
+        # The commands that wait for runs, with the clock going on.
+        self.watchers: list[asyncio.Task[None]] = []
         # From a flood until all relays have the vote again.
         self.is_mending_flood = False
 
@@ -79,7 +79,7 @@ class Crew:
 
     @property
     def is_done(self) -> bool:
-        return not (self.open or self.contest or self.is_mending_flood)
+        return not (self.open or self.watchers or self.is_mending_flood)
 
     async def step(self) -> None:
         await self.attend()
@@ -101,7 +101,7 @@ class Crew:
 
     @property
     def is_held(self) -> bool:
-        return bool(self.site.epoch < self.held_for or self.contest or self.is_mending_flood)
+        return bool(self.site.epoch < self.held_for or self.watchers or self.is_mending_flood)
 
     def is_idle(self, kind: str) -> bool:
         """Whether no other change is under way. A visit to every station needs them all sound."""
@@ -257,7 +257,7 @@ class Crew:
             change = self.begin(kind, station, via, is_by_copy=folder != FLEET, is_rival=True)
             words = [kind, folder, *[f"id:{station}"] * (kind != "season")]
             words += ["--wait"] * (kind != "stolen")
-            self.contest.append(asyncio.create_task(run(change, words, via)))
+            self.watchers.append(asyncio.create_task(run(change, words, via)))
 
     async def flood(self, draw: random.Random) -> None:
         """Most relays go off, and the rest are given the vote. The others then come back as the manual says."""
@@ -270,18 +270,22 @@ class Crew:
         for relay in lost:
             await site.switch_off(relay)
 
-        async def force() -> None:
+        async def start_force() -> None:
             if any(it.fault for it in left):
-                return site.later(site.at + 0.01, force)
+                return site.later(site.at + 0.01, start_force)
+            await site.await_radios()
+            self.watchers.append(asyncio.create_task(force()))
+            await self.watch()
+
+        async def force() -> None:
             change = self.begin(
                 "force", None, via := draw.choice(left), voters=[it.id for it in left]
             )
             words = ["fleet", "force", FLEET, "--via", via.station.folder]
-            await site.await_radios()
             told, errors = await self.command(change, words, draw)
             if not told:
                 site.note("unchanged", **change, errors=errors)
-                return site.later(site.at + 1, force)
+                return site.later(site.at + 1, start_force)
             await self.carry_out(change, told)
             self.later(change, told["first_run"] + 1, partial(come_back, told), is_wary=True)
 
@@ -303,7 +307,7 @@ class Crew:
             if self.is_mending_flood and not self.open:
                 site.later(site.at + 0.01, give_votes_back)
 
-        site.later(site.at + draw.choice((1, 2)), force)
+        site.later(site.at + draw.choice((1, 2)), start_force)
 
     def settings(self) -> str:
         return (self.with_scenario / "scenario/scenario.toml").read_text()
@@ -378,15 +382,18 @@ class Crew:
         assert done, f"{errand.words} neither ends nor waits"
         await asyncio.gather(*done)
 
+    async def watch(self) -> None:
+        """Holds the clock only for as long as the commands need to look at their stations."""
+        if self.watchers:
+            done, waiting = await asyncio.wait(self.watchers, timeout=LOOK_S)
+            await asyncio.gather(*done)
+            self.watchers = list(waiting)
+
     async def attend(self) -> None:
         """Lets each waiting command go on, if it can. One that has failed is repeated via another station."""
         await self.settle_rivals()
         await self.notice_lapses()
-        if self.contest:
-            # These commands wait for runs, so the clock is held only long enough for them to look.
-            done, waiting = await asyncio.wait(self.contest, timeout=LOOK_S)
-            await asyncio.gather(*done)
-            self.contest = list(waiting)
+        await self.watch()
         for errand in list(self.open):
             while errand in self.open and errand.task and not errand.task.done():
                 self.rely_on(errand.via)

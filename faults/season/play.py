@@ -141,6 +141,10 @@ class Season:
                 site.note("retained", topics=await requests.camp.retained())
                 if not judge(Record.read(Path())).breaches.keys() & UNFINISHED:
                     break
-        for it in [*requests.pursuits, *(it.task for it in self.crew.open if it.task)]:
+        for it in [
+            *requests.pursuits,
+            *self.crew.watchers,
+            *(it.task for it in self.crew.open if it.task),
+        ]:
             it.cancel()
         await close(requests.camp.client)

@@ -71,7 +71,7 @@ class Presence:
     def served_by_rovers(self, run: int, side: set[str]) -> set[str]:
         record = self.record
         sound = {it for it in side if not self.is_recovering(it, run)}
-        sound -= {it for it in sound if self.is_rejoining(it, run)}
+        sound -= {it for it in sound if self.is_rejoining(it, run) or self.is_named(it, run)}
         # New voters take over in two commits.
         recent = [it for it in record.commits if it < run][-3:]
         rosters = [set(record.roster(it).values()) for it in (*recent, run)]
@@ -168,8 +168,19 @@ class Presence:
             for it in runs
         )
 
+    def is_named(self, machine: str, run: int) -> bool:
+        """Whether a proposal may name its theft by then."""
+        thefts = (it for it in self.record.changes if it["kind"] == "stolen")
+        own = (
+            it
+            for it in thefts
+            if it["station"] == id_of(machine) and epoch_of(machine) < it["epoch"]
+        )
+        return any(self.played_before(it["first_run"]) <= run for it in own)
+
     def can_vote(self, relay: str, run: int, side: set[str]) -> bool:
-        if self.faults_in(relay, run) or self.has_lost(relay, run, DISK_LOSSES):
+        is_out = self.faults_in(relay, run) or self.is_named(relay, run)
+        if is_out or self.has_lost(relay, run, DISK_LOSSES):
             return False
         if not self.has_lost(relay, run, STORE_LOSSES):
             return True
