@@ -60,4 +60,6 @@ We traced five of the misses that are left on a fence. Each claim had room for o
 
 The search now has no option that excuses third starts, and its sweeps in CI owe those rovers their run. Two samples are too small for a share, and still leave them out: the single seeds that once failed, and 40 seeds of machines. Two of their three misses are rovers that cannot tell an input's season, which the promises allow and the judge does not always see.
 
+**One wider sweep still fails.** The first 300 seeds of `--cells --epochs` count 265 of 291 such rovers, and 98.7% of all. Seeds 74, 103, 111, 148 and 164 are the first that fall short, and are not traced. With no fence the same sweep counts 99.75% or more.
+
 **Test.** `rovers_are_members_at_once_however_often_the_whole_fleet_has_lost_power_in_mid_run`.
