@@ -13,6 +13,8 @@ After any restart the status has a lapse, since the disk may be an image. Notes 
 | A new key ended `unknown` after a restart and `not-saved`, at a rover that was once replaced | A sending in doubt was dated to any time | It is dated to the start of the lapse |
 | A new key was refused as `undated`, with notes that were whole | The rover had restarted within a day of a loss. The restart's lapse hid the real one, and the key stayed in doubt for good | The rover says `busy` until it has recovered. The client looks again each time, and a noted sending from after the real lapse is then the first |
 
+Those were the first fixes. [One rule](../one-rule-for-senders.md) has since replaced them.
+
 **Cost.** One more synced line for each key that the MQTT client doubts.
 
-**Tests.** In the station's `fates.rs`, `a_key_that_is_repeated_at_an_image_…` and `so_do_they_for_one_that_first_comes_after_a_restart`. Also `a_key_that_is_in_doubt_gets_no_date_…`, `test_a_key_that_first_came_in_a_recovery_…`, `test_a_key_that_is_not_saved_after_a_restart_…`, and two named `test_notes_vouch_for_a_key_that_first_comes_…`.
+**Tests.** In the station's `fates.rs`, `a_key_that_is_repeated_at_an_image_…` and `so_do_they_for_one_that_first_comes_after_a_restart`. Also `no_date_vouches_for_a_key_…`, `test_a_key_that_first_came_in_a_recovery_…`, `test_a_key_that_is_not_saved_after_a_restart_…`, and two named `test_notes_vouch_for_a_key_that_first_comes_…`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What stays.** A new reading still ends `unknown` at an image. It would need the clock's run in its date, which must also name the reading before it, and the gateway's queue has no such date.
+A new reading still ended `unknown` at an image, and was [mended later](three-more-faults-of-senders.md).

@@ -24,19 +24,10 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import (
-    Knowledge,
-    Line,
-    Note,
-    first_sending,
-    from_before_the_lapse,
-    last_seen,
-    note_sending,
-    was_first,
-)
+from .notes import UNSEEN, Doubt, Line, Note, Sight, find_doubt, first_sending, last_seen, note_lack
 
 Json = dict[str, Any]
-_VERDICTS = ("superseded", "underflow", "overflow")
+_VERDICTS = ("superseded", "underflow", "overflow", "undated")
 _NOTE_ERRORS = (OSError, RuntimeError)
 
 
@@ -127,9 +118,11 @@ class _Call:
     noted: int = 0
     must_note: bool = True
     # Whether any earlier sending of its key would be known. If not, the station decides.
-    is_new: bool = False
+    is_sure: bool = False
     # If it began before the station could date it: no earlier run was the next then.
     waited_from: int | None = None
+    # With that, whether no earlier process had waited.
+    is_first_wait: bool = False
     lock: Lock = field(default_factory=Lock)
 
 
@@ -213,7 +206,7 @@ class Station(Sender):
         if kind == "total":
             return _persist(partial(self._total, body), time.monotonic() + self.timeout)
         call = self._calls.setdefault(json.dumps(body), _Call(body))
-        call.is_new |= is_new
+        call.is_sure |= is_new or "add" not in body
 
         def step() -> Json | None:
             with call.lock:
@@ -260,64 +253,70 @@ class Station(Sender):
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
         note = partial(Note, self.state, status["fleet"], status["station"])
-        unsure: list[Json] = []
-        known = Knowledge.PARTIAL
-        is_undated = not call.is_new and "add" in body and "unanswered" not in body
-        if call.must_note or is_undated:
-            with suppress(*_NOTE_ERRORS):
-                known = note_sending(note, status, body["key"], self._keys)
-                unsure = note(body["key"], "unsure/").read()
-                call.is_new |= known == Knowledge.WHOLE and call.must_note and not unsure
-        is_whole = is_undated and known == Knowledge.WHOLE
-        if is_whole and unsure and was_first(unsure[0], status.get("lapse")):
-            body.update(_of_a_station(unsure[0]))
-        if unsure and _needs_date(body):
-            resend["date"] = body["date"] = unsure[0]["date"]
-        if _needs_date(body):
-            if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
-                call.waited_from = first.next_run
-            with suppress(*_NOTE_ERRORS):
-                call.waited_from = next(iter(note(body["key"], "wait/").read()), call.waited_from)
-            if call.waited_from is not None:
-                resend["date"] = body["date"] = str(call.waited_from)
-        is_sure = call.is_new or "set" in body
-        has_lost = status.get("forgot_keys") or status.get("lapse", {"after": 0})["after"] is None
-        has_lost = has_lost or known == Knowledge.SENT_BY_ANOTHER
-        if call.must_note and not is_sure and (has_lost or unsure) and "replaces" not in body:
-            with suppress(*_NOTE_ERRORS):
-                note(body["key"], "unsure/").append(resend, only_after=0)
-                call.must_note = False
-        line = resend if is_sure else from_before_the_lapse(resend, status.get("lapse"))
-        body.update(_of_a_station(self._note(status, line, call)))
+        doubt = self._doubt(call, status, note)
+        call.is_sure = not doubt
+        if _needs_date(body) and (wait := self._date_of_wait(call, note)) is not None:
+            resend["date"] = body["date"] = str(wait)
+        body.update(_of_a_station(self._note(status, resend, doubt, call)))
         if "date" in body:
             body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
-        if call.is_new and status.get("lapse") and body.get("add", 0) > 0:
+        if doubt and sent.keys() & {"date", "unanswered", "replaces"}:
+            sent["unsure"] = True
+        elif not doubt and status.get("lapse") and body.get("add", 0) > 0:
             sent.setdefault("date", resend["date"])
-        # This sending must not pass for the first, if the station may have lost that.
-        earlier = line if is_sure or call.noted and not has_lost else {"unanswered": 0, "epoch": 0}
         # Unless this attempt gets an answer, the station may have taken it.
-        body.update(resend | earlier | sent)
+        body.update(resend | {name: it for name, it in sent.items() if name != "unsure"})
         try:
             ack = self.call("/v1/inputs", sent)
         except Refused as refusal:
             if refusal.error == "unsettled":
                 return refusal.receipt or str(sent.get("unanswered", 0))
-            if refusal.error == "undated" and call.is_new:
+            if refusal.error == "undated" and not doubt:
                 return None
+            is_lacking = refusal.error == "undated" and doubt == Doubt.LAPSE
+            # It has recovered since that status, and only the next has its true lapse.
+            if is_lacking and status["recovering"]:
+                return None
+            if is_lacking:
+                with suppress(*_NOTE_ERRORS):
+                    note_lack(note)
             if refusal.error != "not-saved" and "unanswered" not in sent:
                 del body["unanswered"], body["epoch"]
-                if not is_sure and "date" not in sent and body["add"] > 0:
-                    del body["date"]
                 # The log may be lost with its verdict, so a repeat of such an input must keep its date.
                 if not refusal.retry and refusal.error not in _VERDICTS:
                     call.must_note = True
                     with suppress(*_NOTE_ERRORS):
                         self._note_of(status, call).append(None, only_after=call.noted)
             raise
+        # The station has decided.
+        call.is_sure = True
         if self.on_saved:
             self.on_saved(ack)
         return str(ack["receipt"])
+
+    def _doubt(self, call: _Call, status: Json, note: Callable[..., Note]) -> Doubt | None:
+        """Why its key may have a sending that neither the call nor the notes know of."""
+        doubt: Doubt | None = Doubt.LASTING
+        # The visit counts even if the key is not in doubt.
+        if call.must_note or not call.is_sure:
+            date = {"epoch": status["epoch"], "run": status["next_run"]["run"]}
+            sight = Sight(date, status.get("lapse"), status.get("forgot_keys", False), self._keys)
+            with suppress(*_NOTE_ERRORS):
+                doubt = find_doubt(note, call.body["key"], sight)
+        return None if call.is_sure else doubt
+
+    def _date_of_wait(self, call: _Call, note: Callable[..., Note]) -> int | None:
+        """The date of a correction that has waited for its station, in this process or an earlier one."""
+        key, noted = call.body["key"], list[int]()
+        with suppress(*_NOTE_ERRORS):
+            noted = note(key, "wait/").read()
+            # The station may have made its file again since an earlier process found none.
+            if not call.is_first_wait:
+                noted += Note(self.state, UNSEEN.fleet, UNSEEN.station, key, "wait/").read()
+        if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
+            call.waited_from = first.next_run
+        return next(iter(noted), call.waited_from)
 
     def _keys(self, target: str) -> Json:
         """A page of the station's keys. A failure must not pass for one of the notes."""
@@ -341,13 +340,12 @@ class Station(Sender):
             return status
         finally:
             if not is_dated:
-                call.waited_from = seen.next_run if seen else 0
-            if seen and not is_dated:
+                fleet, station, call.waited_from = seen or UNSEEN
                 with suppress(*_NOTE_ERRORS):
-                    wait = Note(self.state, seen.fleet, seen.station, call.body["key"], "wait/")
-                    wait.append(seen.next_run, only_after=0)
+                    wait = Note(self.state, fleet, station, call.body["key"], "wait/")
+                    call.is_first_wait = not wait.append(call.waited_from, only_after=0)
 
-    def _note(self, status: Json, resend: Json, call: _Call) -> Json:
+    def _note(self, status: Json, resend: Json, doubt: Doubt | None, call: _Call) -> Json:
         """Notes a key. Returns what its first sending knew, if another call has sent it since."""
         lines: list[Line] = []
         unknown: Json = {}
@@ -359,14 +357,16 @@ class Station(Sender):
                 # have put too late.
                 first = first_sending(lines)
                 is_past = first and first["unanswered"] <= status["next_run"]["run"]
-                lines, added = note.append(first if is_past else resend), 1
+                line = (first if is_past else resend) | ({"doubt": doubt} if doubt else {})
+                lines, added = note.append(line), 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            is_first = call.must_note and not call.is_new and "replaces" not in call.body
+            is_first = call.must_note and "replaces" not in call.body
             # The station knows a repeat of an addition, or refuses it. Any other may be of an earlier time.
-            if is_first and "set" in call.body:
-                unknown = {"unanswered": 0, "epoch": 0, "first_date": None}
-            elif is_first and call.body["add"] < 0 and status["season"] > 0:
+            if is_first and "set" in call.body and (lapse := status.get("lapse")):
+                since = 0 if status.get("forgot_keys") else lapse["after"] or 0
+                unknown = {"unanswered": since, "epoch": 0, "first_date": None}
+            elif is_first and doubt and call.body["add"] < 0 and status["season"] > 0:
                 unknown = {"date": "0", "first_date": None}
         first = first_sending(lines) if len(lines) > call.noted else {}
         call.noted, call.must_note = len(lines) + added, False

@@ -13,6 +13,7 @@ import time
 import warnings
 import zlib
 from contextlib import suppress
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, ClassVar, NamedTuple
 from weakref import WeakKeyDictionary
@@ -20,7 +21,7 @@ from weakref import WeakKeyDictionary
 from paho.mqtt.client import Client, MQTTMessage
 
 from . import _NOTE_ERRORS, Json, Refused, Sender
-from .notes import Note, first_sending, note_mqtt_sending, was_first
+from .notes import Doubt, Note, Sight, find_doubt, first_sending, note_lack
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
@@ -104,6 +105,8 @@ class _Call:
         # By fleet, what a repeat carries.
         self._first: dict[str, Json] = {}
         self._fleet = ""
+        # By fleet, why its key may have a sending that the notes lack.
+        self._doubts: dict[str, Doubt | None] = {}
         # How many lines its key had with its own, if no earlier one stood.
         self._lines: int | None = None
         self._has_heard_a_date = bool(self._read("", "seen/"))
@@ -121,6 +124,7 @@ class _Call:
                 ages,
                 news.get("needs_dates") is True,
                 news.get("lapse"),
+                news.get("forgot_keys", True) is True,
                 int(news.get("taken", 0)),
             )
             self._news.put(("old date" if is_retained or news.get("stale") else "date", date))
@@ -160,7 +164,7 @@ class _Call:
                 pass
             elif news.get("error") == "undated" and self._fleet and not was_asked:
                 was_asked = True
-                self._publish(self._first.get(self._fleet, self._dated(self._fleet)))
+                self._publish(self._first.get(self._fleet, {}))
             else:
                 self._note_answer(news)
                 if news.get("final"):
@@ -169,7 +173,8 @@ class _Call:
 
     def _publish(self, first: Json) -> None:
         fleet = {"fleet": self._fleet} if self._fleet else {}
-        self.to.broker.publish(self._topic, _encode(self.body | first | fleet))
+        unsure = {"unsure": True} if "unanswered" in first and self._doubts.get(self._fleet) else {}
+        self.to.broker.publish(self._topic, _encode(self.body | first | fleet | unsure))
         self.is_sent = True
 
     def _publish_with_no_date(self) -> None:
@@ -212,51 +217,52 @@ class _Call:
             return {}
         if self.kind == "order":
             return self._first.get(fleet, {}) | self._noted_order()
+        doubt = self._doubts[fleet] = self._doubt(date)
         if fleet in self._first:
             return self._first[fleet]
-        dated = self._dated(fleet)
-        unsure = self._read(fleet, "unsure/")
-        undated = _AT_ANY_TIME if self.is_sent and not unsure or self._read("") else {}
+        dated = {"date": self._wait.date(fleet)} if self._wait else {}
+        undated = _AT_ANY_TIME if self.is_sent or self._read("") else {}
         resend = date.resend | dated | undated
-        is_whole = False
         try:
-            now = {"epoch": date.resend["epoch"], "run": date.resend["unanswered"]}
-            dates = Note(self.to.state, fleet, self.to.station, "", "sent/")
-            is_whole = note_mqtt_sending(dates, now, date.lapse, date.taken)
-        except _NOTE_ERRORS as error:
-            warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-        is_noted = bool(first_sending(self._read(fleet)))
-        if (
-            unsure
-            and not is_noted
-            and (self._is_new or is_whole and was_first(unsure[0], date.lapse))
-        ):
-            return self._first.setdefault(fleet, dated | _of_a_gateway(unsure[0]))
-        # Notes that were lost with the log have no date to give, so the gateway decides.
-        if "add" in self.body and not (self._is_new or is_noted or is_whole and not unsure):
-            with suppress(*_NOTE_ERRORS):
-                self._note(fleet, "unsure/").append(resend, only_after=0)
-            return dated
-        try:
-            first = first_sending(earlier := self._note(fleet).append(resend))
+            earlier = self._note(fleet).append(resend | ({"doubt": doubt} if doubt else {}))
+            first = first_sending(earlier)
             self._lines = None if first else len(earlier) + 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            first = first_sending(self._read(fleet)) or resend | _AT_ANY_TIME
+            # A gateway that has every key knows a repeat. Any other doubts one that is `unsure`.
+            first = first_sending(self._read(fleet))
+            if not first and "set" in self.body and date.is_needed:
+                first = resend | _AT_ANY_TIME
         self._first[fleet] = dated | _of_a_gateway(first) if first else resend
+        if first or undated or date.is_needed and "add" in self.body:
+            return self._first[fleet]
         # A date would have a reading lose to one that another thread sends meanwhile.
-        needs_date = date.is_needed and "add" in self.body
-        return self._first[fleet] if first or undated or needs_date else dated
+        return {"gateway": resend["gateway"]} if date.is_needed else dated
 
-    def _dated(self, fleet: str) -> Json:
-        return {"date": self._wait.date(fleet)} if self._wait else {}
+    def _doubt(self, date: "_Date") -> Doubt | None:
+        """Why its key may have a sending that neither the call nor the notes know of."""
+        doubt = self._doubts.get(self._fleet, Doubt.LASTING)
+        # The visit counts even if the key is not in doubt.
+        if doubt:
+            now = {"epoch": date.resend["epoch"], "run": date.resend["unanswered"]}
+            sight = Sight(now, date.lapse, date.forgot_keys, taken=date.taken)
+            with suppress(*_NOTE_ERRORS):
+                doubt = find_doubt(self._notes(), self.body["key"], sight)
+        return doubt if "add" in self.body and not self._is_new else None
+
+    def _notes(self) -> "partial[Note]":
+        return partial(Note, self.to.state, self._fleet, self.to.station)
 
     def _note_answer(self, answer: Json) -> None:
+        is_undated = answer.get("error") == "undated" and answer.get("final")
         if self.kind == "order":
             self._note_order(answer)
         elif self._lines and (answer.get("fate"), answer.get("error")) == ("refused", "shut-out"):
             with suppress(*_NOTE_ERRORS):
                 self._note(self._fleet).append(None, only_after=self._lines)
+        elif is_undated and self._doubts.get(self._fleet) == Doubt.LAPSE:
+            with suppress(*_NOTE_ERRORS):
+                note_lack(self._notes())
         if answer.get("final") and not self._has_heard_a_date and self.kind != "total":
             warnings.warn(f"cannot note keys until it can read {self.to.topic}/keys/date")
 
@@ -299,6 +305,7 @@ class _Date(NamedTuple):
     ages: list[tuple[str, float]]
     is_needed: bool
     lapse: Json | None
+    forgot_keys: bool
     taken: int
 
 
@@ -350,7 +357,7 @@ class _Wait:
 
     def date(self, fleet: str) -> str:
         """The latest that is known to have come before the call."""
-        # Up to 0.14.0, a wait was noted by its run alone.
+        # A client at the station notes a wait by its run alone, as this one did up to 0.14.0.
         for run in self._call._read(fleet, "wait/") + self._call._read("", "wait/"):
             return str(run)
         known = [it for it in reversed(self._earlier) if it["fleet"] == fleet]

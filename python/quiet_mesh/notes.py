@@ -6,13 +6,13 @@
 import fcntl
 import json
 import os
-import re
 import time
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from enum import Enum, auto
+from enum import Enum
 from functools import partial
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple, TextIO
 
@@ -21,8 +21,6 @@ from .old_notes import read_database
 # What a sending knew, or None once the station has refused every earlier one.
 Line = dict[str, Any] | None
 _DAY_S = 86_400
-# The part of a date by which a clock that is not proven says that it is later.
-_LEAP = re.compile(r"\.4[5-9]\d{8}y")
 
 
 class Note:
@@ -54,9 +52,6 @@ class Note:
             if only_after in (None, len(earlier)):
                 _write(file, self._text(line))
         return earlier
-
-    def check_writable(self) -> None:
-        self.append(None, only_after=-1)
 
     def _lines(self) -> list[Any]:
         """A torn line is left out. It was never synced, so no sending followed it."""
@@ -102,83 +97,92 @@ class Note:
 
 def first_sending(lines: list[Line]) -> dict[str, Any]:
     """The earliest sending that the station may have taken. It is empty if there is none."""
-    first: dict[str, Any] = {}
-    for line in lines:
-        if not line or not first:
-            first = line or {}
-        elif line["unanswered"] < first["unanswered"]:
-            # An old disk has dated a later sending earlier.
-            first = line | {"first_date": None}
-    return first
+    sendings = _open(lines)
+    first: dict[str, Any] = min(sendings, key=lambda it: it["unanswered"], default={})
+    # An old disk can date a later sending earlier.
+    dated_later = {"first_date": None} if sendings and first is not sendings[0] else {}
+    return {name: it for name, it in first.items() if name != "doubt"} | dated_later
 
 
-class Knowledge(Enum):
-    """What the notes know of a key's earlier sendings."""
-
-    # They have each that the station may have lost.
-    WHOLE = auto()
-    # The station may have lost one that they lack.
-    PARTIAL = auto()
-    # They lack one that the station had. It came from another client, or before they were lost or put back.
-    SENT_BY_ANOTHER = auto()
+def _open(lines: list[Line]) -> list[dict[str, Any]]:
+    """The sendings that the station may have taken."""
+    return [it for it in takewhile(bool, reversed(lines)) if it][::-1]
 
 
-def note_sending(
-    note: Callable[..., Note], status: dict[str, Any], key: str, call: Callable[[str], Any]
-) -> Knowledge:
-    """Notes that `key` is sent now, and once in a run, which keys the station has had from anyone."""
-    run, lapse = status["next_run"]["run"], status.get("lapse")
-    visits = (sent := note("", "sent/")).read()
-    date = {"epoch": status["epoch"], "run": run}
-    listings = [it for it in visits if it["run"] <= run and "keys" in it]
-    last = listings[-1] if listings else {}
-    is_whole = not lapse or any(_is_within(it, lapse) for it in visits)
-    # Notes that lack lost keys must not seem to have them all after a second loss.
-    if not date.items() <= last.items() and (is_whole or not status.get("forgot_keys")):
-        visits.append(date | {"keys": _checksums_since(last.get("run", 0), call)})
-        sent.append(visits[-1])
+class Doubt(str, Enum):
+    """Why a key may have a sending that the notes lack."""
+
+    # They have no visit from the station's lapse. That of a restart ends with the next commit.
+    LAPSE = "lapse"
+    # The station had the key from another client, or from before the notes were lost or put back.
+    LASTING = "lasting"
+
+
+class Sight(NamedTuple):
+    """What a station's status, or a gateway's date, shows before a sending."""
+
+    # The station's `epoch`, and its next `run`.
+    date: dict[str, int]
+    lapse: dict[str, Any] | None
+    forgot_keys: bool
+    # Asks for a page of the station's keys. A gateway only tells how many requests it has `taken`.
+    get_keys: Callable[[str], Any] | None = None
+    taken: int = 0
+
+
+def find_doubt(note: Callable[..., Note], key: str, sight: Sight) -> Doubt | None:
+    """Why `key`, which is about to be sent, may have a sending that the notes lack.
+
+    Every client goes by this alone. crates/client/src/notes.rs states the rule.
+    """
+    visits, is_whole = _visit(note("", "sent/"), sight)
+    # Release 0.16.0 kept the line of a key in doubt apart.
+    for line in note(key, "unsure/").read():
+        note(key).append(line | {"doubt": Doubt.LASTING}, only_after=0)
+    noted = {it.get("doubt") for it in _open(note(key).read())}
+    if None in noted:
+        return None
+    if Doubt.LAPSE in noted:
+        return None if is_whole and sight.lapse else Doubt.LAPSE
     checksum = f"{zlib.crc32(key.encode(errors='replace')):08x}"
-    if any(checksum in it.get("keys", "") for it in visits) and not note(key).read():
-        return Knowledge.SENT_BY_ANOTHER
-    return Knowledge.WHOLE if is_whole else Knowledge.PARTIAL
+    if noted or any(checksum in it.get("keys", "") for it in visits):
+        return Doubt.LASTING
+    return None if is_whole else Doubt.LAPSE
 
 
-def note_mqtt_sending(
-    sent: Note, date: dict[str, int], lapse: dict[str, Any] | None, taken: int
-) -> bool:
-    """Notes that a key is sent on this `date`, to a gateway that has `taken` so many requests.
+def note_lack(note: Callable[..., Note]) -> None:
+    """A key of `Doubt.LAPSE` was `undated`, so no earlier visit may vouch after a second loss."""
+    for last in (sent := note("", "sent/")).read()[-1:]:
+        if not last.get("lacks"):
+            sent.append({"epoch": last["epoch"], "run": last["run"], "lacks": True})
 
-    Returns whether the notes have every key of theirs that the station has lost. A gateway lists no keys, so
-    notes that began after its first may have been begun again. They vouch for none until those are a day old.
-    """
+
+def _visit(sent: Note, sight: Sight) -> tuple[list[Any], bool]:
+    """Notes this run's visit. Returns them all, and whether the notes have each key that may be lost."""
     visits = sent.read()
-    is_whole = not lapse or any(_is_within(it, lapse) for it in visits)
+    is_whole = not sight.lapse or _have_outlived(visits, sight.lapse)
+    earlier = (it for it in reversed(visits) if it["run"] <= sight.date["run"])
+    last: dict[str, Any] = next((it for it in earlier if "keys" in it or not sight.get_keys), {})
     # Notes that lack lost keys must not seem to have them all after a second loss.
-    if not is_whole:
-        sent.check_writable()
-    elif not date.items() <= (visits or [{}])[-1].items():
-        sent.append(date | ({"unsure_until": time.time() + _DAY_S} if taken and not visits else {}))
-    if not lapse or not is_whole:
-        return is_whole
+    if not sight.date.items() <= last.items() and (is_whole or not sight.forgot_keys):
+        visit: dict[str, Any] = dict(sight.date)
+        if sight.get_keys:
+            visit["keys"] = _checksums_since(last.get("run", 0), sight.get_keys)
+        elif sight.taken and not visits:
+            # These notes may have been begun again, and a key can come again for a day.
+            visit["unsure_until"] = time.time() + _DAY_S
+        sent.append(visit)
+        visits.append(visit)
+    return visits, is_whole
+
+
+def _have_outlived(visits: list[Any], lapse: dict[str, Any]) -> bool:
+    """Whether the notes were kept through a lapse. Those that went with the log have no visit from it."""
+    if not visits or visits[-1].get("lacks"):
+        return False
     is_log_as_old = lapse["after"] is not None and lapse["after"] >= visits[0]["run"]
-    return bool(is_log_as_old or time.time() > visits[0].get("unsure_until", 0))
-
-
-def was_first(unsure: dict[str, Any], lapse: dict[str, Any] | None) -> bool:
-    """Whether an `unsure` sending was the first, for notes that are whole.
-
-    It was in doubt only because the station had yet to recover, if that has lost no key since.
-    """
-    date = {"epoch": unsure["epoch"], "run": unsure["unanswered"]}
-    return lapse is not None and not _is_within(date, lapse | {"after": None})
-
-
-def from_before_the_lapse(resend: dict[str, Any], lapse: dict[str, Any] | None) -> dict[str, Any]:
-    """The `resend` of now, for a key that may have been sent within the station's lapse."""
-    if not lapse:
-        return resend
-    date = {"date": _LEAP.sub("", resend["date"])} if "date" in resend else {}
-    return date | {"unanswered": min(resend["unanswered"], lapse["after"] or 0), "epoch": 0}
+    began_in_time = is_log_as_old or visits[0].get("unsure_until", 0) < time.time()
+    return any(_is_within(it, lapse) and (began_in_time or "keys" in it) for it in visits)
 
 
 def _is_within(date: dict[str, int], lapse: dict[str, Any]) -> bool:
@@ -199,6 +203,10 @@ class LastSeen(NamedTuple):
     fleet: str
     station: int
     next_run: int
+
+
+# Stands in the notes for a station of which nothing was seen, not even its fleet.
+UNSEEN = LastSeen("", 0, 0)
 
 
 def last_seen(folder: str | os.PathLike[str], line: int = 0) -> LastSeen | None:

@@ -114,12 +114,15 @@ def test_no_input_of_a_burst_is_lost(camp: Camp) -> None:
     send_at_once(crew, range(10_000))
     await_open_requests(camp, url, 10_000)
 
-    def has_taken(count: int) -> bool:
+    def tally_above(count: int) -> int | None:
         status = json.loads(camp.run("status fleet/station-0 --json"))
-        return any((it["value"] or 0) >= count for it in status["input"])
+        return next((it["value"] for it in status["input"] if (it["value"] or 0) > count), None)
 
-    for count in range(500, 10_001, 500):
-        until(partial(has_taken, count))
+    # Each input waits for the disk, so only a tally that stands still is a stall.
+    taken = 0
+    while taken < 10_000:
+        taken = until(partial(tally_above, taken))
+        time.sleep(0.5)
     assert camp.play()["sum"] == 10_000 and "may be lost" not in camp.get(url)
 
 
@@ -441,6 +444,21 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     crew.send("input", '{"add": 7, "key": "b"}')
     crew.wait(FATE, key="b", fate="waiting")
     assert json.loads(crew.texts(f"{OWN}/keys/date")[-1])["resend"]["unanswered"] == 0
+    assert camp.play()["sum"] == 7
+
+
+def test_a_retained_correction_counts_once_it_is_sent_as_advised(camp: Camp, mqtt: str) -> None:
+    crew = camp.broker().subscribe()
+    camp.run("submit fleet/station-0 --add 10")
+    camp.play()
+    camp.report(0)
+    status = json.loads(camp.run("status fleet/station-0 --json"))
+    fix = json.dumps({"add": -3, "key": "fix", "fleet": status["fleet"]} | status["resend"])
+    crew.send("input", fix, retain=True)
+    camp.gateway(mqtt)
+    crew.wait(FATE, key="fix", error="retained")
+    crew.send("input", fix)
+    crew.wait(FATE, key="fix", fate="waiting")
     assert camp.play()["sum"] == 7
 
 

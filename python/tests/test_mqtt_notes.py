@@ -10,7 +10,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
-from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, known_issue, until
+from conftest import DATE, FATE, HOST, OWN, PORT, Camp, Subscriber, until
 from quiet_mesh import Json, Refused, Station, Unconfirmed
 from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway, _Call
 
@@ -185,8 +185,7 @@ def test_a_new_correction_counts_at_an_image(camp: Camp, crew: Subscriber) -> No
     assert camp.play()["sum"] == 197
 
 
-@known_issue
-def test_known_issue_a_new_reading_counts_at_an_image(camp: Camp, crew: Subscriber) -> None:
+def test_a_new_reading_counts_at_an_image(camp: Camp, crew: Subscriber) -> None:
     assert send_to_an_image(camp, crew, lambda it: it.set("priority", 3, key="new")) == "counted"
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Camp, until
-from quiet_mesh import Refused, Station, Unconfirmed
+from quiet_mesh import Json, Refused, Station, Unconfirmed
 
 ROVER = "fleet/station-0"
 
@@ -84,6 +84,60 @@ def test_notes_that_were_begun_again_vouch_for_no_earlier_key(camp: Camp, notes:
         add(5, "old")
     add(2, "newer")
     assert camp.play(2)["sum"] == 8
+
+
+def test_notes_that_were_put_back_vouch_for_no_key_after_a_second_loss(
+    camp: Camp, notes: Path
+) -> None:
+    def submit(amount: int, key: str, code: int = 0) -> None:
+        camp.run(f"submit {ROVER} --add {amount} --key {key}", code=code)
+
+    camp.play()
+    submit(100, "first")
+    camp.catch_up(1)
+    camp.kill("0")
+    for it in ROVER, notes:
+        shutil.copytree(it, f"{it}.old", ignore=shutil.ignore_patterns("*.sock"))
+    camp.stations(0)
+    camp.catch_up(2)
+    submit(5, "k")
+    camp.catch_up(1)
+    camp.kill("0")
+    for it in ROVER, notes:
+        shutil.rmtree(it)
+        Path(f"{it}.old").rename(it)
+    camp.stations(0)
+    camp.catch_up(3)
+    submit(1, "any", code=2)
+    camp.recover_from_a_lost_log()
+    submit(5, "k", code=2)
+    assert camp.play()["sum"] == 105
+
+
+def test_a_key_that_meets_the_end_of_a_recovery_is_judged_by_the_true_lapse(
+    camp: Camp, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    camp.play()
+    camp.run(f"submit {ROVER} --add 100 --key old")
+    camp.play()
+    camp.recover_from_a_lost_log()
+    camp.catch_up(1)
+    camp.kill("0")
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    station = Station(ROVER, timeout=0)
+    call = station.call
+
+    def call_after_a_run(target: str, body: Json | None = None) -> Json:
+        if body:
+            camp.catch_up(2)
+        return call(target, body)
+
+    monkeypatch.setattr(station, "call", call_after_a_run)
+    for _ in range(2):
+        with suppress(TimeoutError):
+            station.add(5, key="new")
+    assert camp.play()["sum"] == 105
 
 
 def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) -> None:

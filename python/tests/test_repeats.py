@@ -6,7 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from conftest import Camp, known_issue
+from conftest import Camp
 from quiet_mesh import Refused, Station, Unconfirmed
 
 ROVER = "fleet/station-0"
@@ -74,8 +74,7 @@ def test_an_order_that_shut_out_hardware_took_is_unconfirmed_and_not_refused(cam
         Station(ROVER, 150).order("ford", to=1, key="k")
 
 
-@known_issue
-def test_known_issue_a_correction_that_waited_with_no_date_stays_in_its_season(camp: Camp) -> None:
+def test_a_correction_that_waited_with_no_date_stays_in_its_season(camp: Camp) -> None:
     camp.play()
     camp.run(f"submit {ROVER} --add 100")
     camp.catch_up(1)

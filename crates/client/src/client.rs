@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Resend, Run, Stamp, StationId, Time, Tracked};
 use serde::de::DeserializeOwned;
 
-use crate::notes::{self, Knowledge, Note, first_sending};
+use crate::notes::{self, Doubt, Note, Sending, first_sending};
 use crate::{
     Battery, Delivery, Error, FenceReport, LastSeen, MAX_WAIT_S, Pending, Problem, RosterEntry,
     Rows, RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
@@ -21,6 +21,12 @@ const MAX_UNSAVED: Run = 10_000;
 
 /// The refusals of a station that can take no input, whatever it is.
 const TAKES_NONE: [&str; 4] = ["no-time-lock", "not-saved", "shut-out", "not-a-rover"];
+
+/// The refusals that the log keeps with their keys.
+const VERDICTS: [&str; 4] = ["superseded", "underflow", "overflow", "undated"];
+
+/// Stands in the notes for a station of which nothing was seen, not even its fleet.
+const UNSEEN: (&str, StationId) = ("", 0);
 
 /// Talks to the station that runs in one folder. It holds no connection, so it outlives restarts.
 #[derive(Clone, Debug)]
@@ -99,9 +105,16 @@ impl Client {
         let status = self.status_for(delivery)?;
         let now = self.prepare_by(delivery, &status)?;
         let mut answer = self.submit(&delivery.to_send(status.lapse.is_some()));
-        if matches!(&answer, Err(Error::Refused(it)) if it.error == "undated") && delivery.undated()
-        {
-            answer = self.submit(delivery.submission());
+        if matches!(&answer, Err(Error::Refused(it)) if it.error == "undated") {
+            if delivery.undated() {
+                answer = self.submit(delivery.submission());
+            } else if delivery.noting.doubt == Some(Doubt::Lapse) {
+                // It has recovered since that status, and only the next has its true lapse.
+                if status.recovering {
+                    return Err(temporary("busy", Refusal::Busy).into());
+                }
+                (self.notes.iter()).for_each(|it| notes::note_lack(it, &status));
+            }
         }
         match answer {
             Ok(ack) => delivery.acknowledged(ack),
@@ -113,14 +126,6 @@ impl Client {
             }
             Err(error) => {
                 if error.may_have_acted() {
-                    // This sending's date must not pass for that of the first.
-                    if delivery.is_unsure() {
-                        // It has a line only if nothing but the lapse of a restart has put it in doubt.
-                        let is_noted = delivery.noting.lines > 0 && !status.forgot_keys;
-                        let first = (status.resend.clone()).filter(|_| is_noted);
-                        let first = first.map(|it| notes::from_before_the_lapse(it, &status));
-                        delivery.may_have_been_sent(&first.unwrap_or_else(notes::at_any_time));
-                    }
                     delivery.unanswered(now.run);
                 } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
                     self.note_refusal(delivery, &status);
@@ -150,7 +155,7 @@ impl Client {
         if !status.as_ref().is_ok_and(|it| it.clock.is_some()) || asked.elapsed() > LAST_ANSWER {
             match seen {
                 Some(it) => self.note_wait(delivery, (&it.fleet, it.station), it.next_run),
-                None => delivery.waited_from = Some(0),
+                None => self.note_wait(delivery, UNSEEN, 0),
             }
         }
         status
@@ -161,62 +166,40 @@ impl Client {
         delivery.waited_from.get_or_insert(run);
         if let Some(folder) = self.notes.as_ref().filter(|_| delivery.noting.is_due) {
             // Notes that cannot be written are dealt with at the first sending.
-            let _ = Note::of_wait(folder, fleet, id, delivery.key())
+            let earlier = Note::of_wait(folder, fleet, id, delivery.key())
                 .append_if(&run, |lines| lines == 0);
+            delivery.noting.is_first_wait = earlier.is_ok_and(|it| it.is_empty());
         }
     }
 
     /// The date of a correction that has waited for its station, in this process or an earlier one.
     fn date_of_wait(&self, delivery: &Delivery, status: &Status) -> Option<Receipt> {
         let folder = self.notes.as_ref().filter(|_| delivery.needs_date())?;
-        let noted = Note::of_wait(folder, &status.fleet, status.station, delivery.key()).read();
+        let read = |(fleet, id)| {
+            Note::of_wait(folder, fleet, id, delivery.key())
+                .read()
+                .pop()
+        };
+        // The station may have made its file again since an earlier process found none.
+        let unseen = || read(UNSEEN).filter(|_| !delivery.noting.is_first_wait);
         let own = delivery.waited_from.map(|run| match run {
             0 => LastSeen::first_beside(&self.socket).map_or(0, |it| it.next_run),
             run => run,
         });
-        let runs = noted.into_iter().chain(own);
-        runs.map(Receipt::unanswered).next()
+        let noted = read((&status.fleet, status.station)).or_else(unseen);
+        noted.or(own).map(Receipt::unanswered)
     }
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
-        delivery.noting.is_sure |= self.trusts_keys;
-        let folder = self.notes.as_ref();
-        let folder = folder.filter(|_| delivery.needs_notes() || delivery.is_unsure());
-        let unsure = (folder.filter(|_| delivery.submission().add.is_some()))
-            .map(|it| Note::under("unsure/", it, status, delivery.key()));
-        let earlier = unsure.as_ref().and_then(|it| it.read::<Resend>().pop());
-        let list = |since| self.checksums_since(since);
-        let known = folder.map(|it| notes::note_sending(it, status, delivery.key(), list));
-        let known = known.transpose()?.unwrap_or(Knowledge::Partial);
-        if known == Knowledge::Whole {
-            delivery.noting.is_sure |= earlier.is_none() && delivery.needs_notes();
-            (earlier.iter().filter(|it| notes::was_first(it, status)))
-                .for_each(|it| delivery.was_noted(it, true));
+        delivery.noting.doubt = self.doubt(delivery, status)?;
+        if delivery.noting.doubt.is_none() {
+            delivery.vouch();
         }
-        let earlier_date =
-            (earlier.clone().and_then(|it| it.date)).filter(|_| delivery.needs_date());
-        let (mut resend, wait) = (
-            status.resend.clone(),
-            earlier_date.or(self.date_of_wait(delivery, status)),
-        );
+        let (mut resend, wait) = (status.resend.clone(), self.date_of_wait(delivery, status));
         if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
             resend.date.clone_from(&wait);
         }
-        if let Some(note) = unsure.filter(|_| !delivery.noting.is_sure && delivery.noting.is_due) {
-            // A later process must not take this sending for the first, if there may have been one before.
-            let has_lost = status.forgot_keys
-                || status.lapse.is_some_and(|it| it.after.is_none())
-                || known == Knowledge::SentByAnother;
-            let is_noted = |it| note.append_if(it, |lines| lines == 0).is_ok();
-            if earlier.is_some() || has_lost && resend.as_ref().is_some_and(is_noted) {
-                delivery.noting.is_due = false;
-            }
-        }
-        let line = (resend.clone()).map(|it| match delivery.is_unsure() {
-            true => notes::from_before_the_lapse(it, status),
-            false => it,
-        });
-        self.note(delivery, status, line.as_ref());
+        self.note(delivery, status, resend.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes())
             && let Err(refusal) = check_knows_every_key(delivery.submission(), status, why)
         {
@@ -237,6 +220,21 @@ impl Client {
         Ok(now)
     }
 
+    /// Why the delivery's key may have a sending that neither it nor the notes know of.
+    fn doubt(&self, delivery: &Delivery, status: &Status) -> Result<Option<Doubt>, Error> {
+        let is_unsure = delivery.submission().unsure;
+        let doubt = match &self.notes {
+            // A reading is never in doubt, but its visit counts.
+            Some(folder) if is_unsure || delivery.needs_notes() => {
+                notes::doubt(folder, status, delivery.key(), |it| {
+                    self.checksums_since(it)
+                })?
+            }
+            _ => (!self.trusts_keys).then_some(Doubt::Lasting),
+        };
+        Ok(doubt.filter(|_| is_unsure))
+    }
+
     /// Notes the delivery's key, and tells it if another has sent that since it last looked.
     fn note(&self, delivery: &mut Delivery, status: &Status, resend: Option<&Resend>) {
         let Some(folder) = &self.notes else {
@@ -250,6 +248,8 @@ impl Client {
         let first = first_sending(&lines).map(|it| it.0);
         let own = delivery.to_note(first.filter(|it| Some(it.unanswered) <= now).or(resend));
         let noting = &mut delivery.noting;
+        let doubt = noting.doubt;
+        let own = own.map(|resend| Sending { resend, doubt });
         let (lines, added) = match own.map(|it| note.append_if(&Some(it), |_| true)) {
             Some(Ok(earlier)) => {
                 noting.error = None;
@@ -273,7 +273,7 @@ impl Client {
             delivery.noting.is_due = true;
             // A key that stays noted is only doubted more than it need be.
             let _ = Note::of(folder, status, delivery.key())
-                .append_if(&None::<Resend>, |it| it == lines);
+                .append_if(&None::<Sending>, |it| it == lines);
         }
     }
 
@@ -560,5 +560,5 @@ fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) ->
 /// Whether the refusal is final, and no verdict of the log. A repeat of one that is must keep its date, since
 /// the log may be lost.
 fn frees_key(error: &Error) -> bool {
-    matches!(error, Error::Refused(it) if !it.retry && !["superseded", "underflow", "overflow"].contains(&&*it.error))
+    matches!(error, Error::Refused(it) if !it.retry && !VERDICTS.contains(&&*it.error))
 }

@@ -6,6 +6,7 @@ use quiet_mesh_core::{Ack, Fate, Receipt, Resend, Run, Stamp, Tracked};
 use serde::{Deserialize, Serialize};
 
 use crate::Submission;
+use crate::notes::Doubt;
 
 /// One input on its way to being counted, whatever becomes of the station's disk.
 ///
@@ -49,21 +50,26 @@ pub(crate) struct Noting {
     /// Whether the key is random, so that no earlier process can have sent it.
     #[serde(skip)]
     pub is_new: bool,
-    /// Whether any earlier sending of its key would be known. If not, the station decides.
-    #[serde(default)]
-    pub is_sure: bool,
+    /// Why its last sending was [unsure](Submission::unsure).
+    #[serde(skip)]
+    pub doubt: Option<Doubt>,
+    /// Whether it has waited for its station, and no earlier process had.
+    #[serde(skip)]
+    pub is_first_wait: bool,
 }
 
 impl Delivery {
-    /// Begins a delivery. A submission with no key gets a random one.
+    /// Begins a delivery. A submission with no key gets a random one. A tally's key that it does not date is
+    /// [unsure](Submission::unsure), until the notes or its caller [vouch for it](Self::vouched_for).
     pub fn new(mut submission: Submission) -> Self {
         let random = || uuid::Uuid::new_v4().simple().to_string();
         let noting = Noting {
             is_due: submission.key.is_some(),
             is_new: submission.key.is_none(),
-            is_sure: submission.key.is_none(),
             ..Noting::default()
         };
+        let is_dated = submission.unanswered.or(submission.replaces).is_some();
+        submission.unsure |= submission.add.is_some() && !noting.is_new && !is_dated;
         submission.key.get_or_insert_with(random);
         Delivery {
             submission,
@@ -103,12 +109,6 @@ impl Delivery {
     /// Whether nothing but its notes could tell that an earlier process has sent its key.
     pub(crate) fn needs_notes(&self) -> bool {
         !self.noting.is_new && self.last_sent.is_none() && self.submission.unanswered.is_none()
-    }
-
-    /// Whether it changes a tally, and so far has no date for its key.
-    pub(crate) fn is_unsure(&self) -> bool {
-        let sent = &self.submission;
-        !self.noting.is_sure && sent.add.is_some() && sent.unanswered.or(sent.replaces).is_none()
     }
 
     /// Goes on with an earlier delivery, from its [`Self::resume_with`].
@@ -162,21 +162,26 @@ impl Delivery {
     /// The same for a station that `has_lapse` in its status, which must hear that the key is new.
     pub fn to_send(&self, has_lapse: bool) -> Submission {
         let mut sent = self.submission.clone();
-        if has_lapse && self.noting.is_sure && !sent.has_place() && sent.date.is_none() {
+        if has_lapse && !sent.unsure && !sent.has_place() && sent.date.is_none() {
             sent.date = (self.resend.clone()).and_then(|it| it.date.map(Box::new));
         }
+        sent.unsure &= sent.date.is_some() || sent.unanswered.or(sent.replaces).is_some();
         sent
     }
 
     /// Its caller would know of any earlier sending of its key, and has told it.
     pub fn vouched_for(mut self) -> Self {
-        self.noting.is_sure = true;
+        self.vouch();
         self
+    }
+
+    pub(crate) fn vouch(&mut self) {
+        self.submission.unsure = false;
     }
 
     /// The station has said `undated`. Returns whether the key is known to be new, so that it can be sent again.
     pub fn undated(&mut self) -> bool {
-        let now = self.resend.clone().filter(|_| self.noting.is_sure);
+        let now = self.resend.clone().filter(|_| !self.submission.unsure);
         now.inspect(|it| self.may_have_been_sent(it)).is_some()
     }
 
@@ -212,8 +217,7 @@ impl Delivery {
             .into_iter()
             .flatten();
         // Resuming from a date would vouch for its key.
-        let is_doubted = !self.noting.is_sure && self.submission.add.is_some();
-        if is_doubted && self.earlier.is_none() && told.clone().all(|it| it.number.is_none()) {
+        if self.submission.unsure {
             return None;
         }
         // A wait dates the season, but is no sending.
@@ -294,6 +298,8 @@ impl Delivery {
         }
         self.receipt = own.filter(is_better).or(Some(ack.receipt));
         (self.is_held, self.is_repeat, self.fate) = (true, ack.repeat, None);
+        // The station has decided.
+        self.vouch();
     }
 
     /// The submission is about to be sent. `now` has the status's `epoch`, and the next run to start.
@@ -307,8 +313,7 @@ impl Delivery {
         let earlier = std::mem::replace(&mut self.resend, resend).and_then(|it| it.date);
         match (&submission.date, submission.has_place()) {
             (None, true) => submission.take_date(earlier.as_ref(), submission.receipt.is_none()),
-            // An addition's date vouches for its key.
-            (None, false) if submission.unanswered.is_none() && self.noting.is_sure => {
+            (None, false) if submission.unanswered.is_none() => {
                 submission.take_date(date.as_ref(), true)
             }
             // An old disk is sure only of an old run. Only a clock that has gone back puts the first date in doubt.
@@ -416,7 +421,7 @@ mod tests {
     }
 
     #[test]
-    fn a_key_that_is_in_doubt_gets_no_date_that_would_vouch_for_it() {
+    fn no_date_vouches_for_a_key_that_is_in_doubt() {
         let since = Stamp { epoch: 0, run: 3 };
         let mut date = Receipt::sent(since);
         date.set_since(since, Some(9));
@@ -429,11 +434,11 @@ mod tests {
             let mut both =
                 [Submission::add(5), Submission::subtract(5)].map(|it| Delivery::new(it.key("k")));
             for delivery in &mut both {
-                delivery.noting.is_sure = is_sure;
+                delivery.submission.unsure &= !is_sure;
                 delivery.date(Some(resend.clone()));
                 assert_eq!(delivery.resume_with().is_some(), is_sure);
             }
-            assert_eq!(both[0].to_send(true).date.is_some(), is_sure);
+            assert_eq!(both[0].to_send(true).unsure, !is_sure);
         }
     }
 

@@ -2,21 +2,22 @@
 //!
 //! The Python client shares these files, and `python/quiet_mesh/notes.py` must read them alike. Keys are
 //! spread over 256 of them, by the last byte of their CRC-32. A delivery appends a line as it first
-//! sends its key, and after each loss: `FLEET/STATION/KEY-IN-HEX`, and a [`Resend`] in JSON. A `null`
+//! sends its key, and after each loss: `FLEET/STATION/KEY-IN-HEX`, and a [`Sending`] in JSON. A `null`
 //! in its place says that the station took no earlier sending. Orders have lines under
 //! `FLEET/STATION/order/KEY-IN-HEX`, withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`, and a
 //! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
 //!
-//! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted. They show whether the notes have
-//! outlived a log, and which keys it had from others. Only then is a key that they lack known to be new. Any other's
-//! sending is noted under `FLEET/STATION/unsure/KEY-IN-HEX`, which dates a correction. It vouches for nothing, unless
-//! it [turns out](was_first) to have been the first.
+//! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted.
+//!
+//! **The rule.** Every sending is noted with its true date, and each later one carries the first. That it *was* the
+//! first is a claim of its own, which only [`doubt`] decides. Without that claim a sending says `unsure`, and the
+//! station takes it only if no log that it has lost can have had the key.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use quiet_mesh_core::{Receipt, Resend, Stamp, StationId};
+use quiet_mesh_core::{Lapse, Receipt, Resend, Stamp, StationId};
 use quiet_mesh_private::{create_private_folder, open_private};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,24 +31,40 @@ pub(crate) struct Note {
 }
 
 /// The first sending of a run.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Visit {
     #[serde(flatten)]
     date: Stamp,
     /// The [checksums](checksum) of the keys that the station had taken since the last, from any client.
     /// A sender by MQTT cannot list them.
+    #[serde(skip_serializing_if = "Option::is_none")]
     keys: Option<String>,
+    /// Such a sender's first visit has this, if its gateway had taken requests before: the Unix time until
+    /// which their keys can come again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unsure_until: Option<f64>,
+    /// Whether the station has since said `undated` to a key that its lapse had put in doubt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks: bool,
 }
 
-/// What the notes know of a key's earlier sendings.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Knowledge {
-    /// They have each that the station may have lost.
-    Whole,
-    /// The station may have lost one that they lack.
-    Partial,
-    /// They lack one that the station had. It came from another client, or before they were lost or put back.
-    SentByAnother,
+/// One line of a key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sending {
+    #[serde(flatten)]
+    pub resend: Resend,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Doubt>,
+}
+
+/// Why a key may have a sending that the notes lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Doubt {
+    /// They have no visit from the station's lapse. That of a restart ends with the next commit.
+    Lapse,
+    /// The station had the key from another client, or from before the notes were lost or put back.
+    Lasting,
 }
 
 /// The folder in which the user's programs keep their state.
@@ -62,72 +79,106 @@ pub(crate) fn checksum(key: &str) -> String {
     format!("{:08x}", crc32fast::hash(key.as_bytes()))
 }
 
-/// Notes that `key` is sent now to the station with this `status`, which lists its keys in `checksums_since`.
-pub(crate) fn note_sending(
+/// Why `key` may have a sending that the notes lack. It is about to go to the station with this `status`, which
+/// lists its keys in `checksums_since`.
+pub(crate) fn doubt(
     folder: &Path,
     status: &Status,
     key: &str,
     checksums_since: impl FnOnce(Stamp) -> Result<String, Error>,
-) -> Result<Knowledge, Error> {
+) -> Result<Option<Doubt>, Error> {
+    let (visits, is_whole) = visit(folder, status, checksums_since)?;
+    let (lines, checksum) = (sendings(folder, status, key), checksum(key));
+    let was_taken = || (visits.iter().flat_map(|it| &it.keys)).any(|it| it.contains(&checksum));
+    Ok(match open(&lines).map(|it| it.doubt).min() {
+        Some(Some(Doubt::Lapse)) if is_whole && status.lapse.is_some() => None,
+        Some(noted) => noted,
+        None if was_taken() => Some(Doubt::Lasting),
+        None => (!is_whole).then_some(Doubt::Lapse),
+    })
+}
+
+/// Notes this run's visit. Returns them all, and whether the notes have each key that the station may have lost.
+fn visit(
+    folder: &Path,
+    status: &Status,
+    checksums_since: impl FnOnce(Stamp) -> Result<String, Error>,
+) -> Result<(Vec<Visit>, bool), Error> {
     let note = Note::under("sent/", folder, status, "");
     let mut visits = note.read::<Visit>();
     // With no clock, a folder that has lost everything takes itself for a new one.
     let Some(run) = status.next_run.as_ref().map(|it| it.run) else {
-        return Ok(Knowledge::Partial);
+        return Ok((visits, false));
     };
-    let (epoch, mut dates) = (status.epoch, visits.iter().map(|it| it.date));
-    let date = Stamp { epoch, run };
+    let date = Stamp {
+        epoch: status.epoch,
+        run,
+    };
     let last = (visits
         .iter()
         .rfind(|it| it.date.run <= run && it.keys.is_some()))
     .map(|it| it.date);
-    let mut is_whole = (status.lapse).is_none_or(|lapse| dates.any(|it| lapse.has(it)));
+    let mut is_whole = (status.lapse).is_none_or(|it| have_outlived(&visits, it));
     // Notes that lack lost keys must not seem to have them all after a second loss.
     if last != Some(date) && (is_whole || !status.forgot_keys) {
         let keys = Some(checksums_since(last.unwrap_or_default())?);
-        let visit = Visit { date, keys };
+        let visit = Visit {
+            date,
+            keys,
+            ..Visit::default()
+        };
         is_whole &= note.append_if(&visit, |_| true).is_ok();
         visits.push(visit);
     }
-    let checksum = checksum(key);
-    let was_taken = (visits.iter().flat_map(|it| &it.keys)).any(|it| it.contains(&checksum));
-    let is_unnoted = || {
-        Note::of(folder, status, key)
-            .read::<Option<Resend>>()
-            .is_empty()
+    Ok((visits, is_whole))
+}
+
+/// Whether notes with these `visits` were kept through a `lapse`. Those that went with the log have none from within it.
+fn have_outlived(visits: &[Visit], lapse: Lapse) -> bool {
+    let Some((first, last)) = visits.first().zip(visits.last()) else {
+        return false;
     };
-    Ok(match is_whole {
-        _ if was_taken && is_unnoted() => Knowledge::SentByAnother,
-        true => Knowledge::Whole,
-        false => Knowledge::Partial,
-    })
+    let now = jiff::Timestamp::now().as_second() as f64;
+    let began_in_time =
+        lapse.after >= Some(first.date.run) || first.unsure_until.is_none_or(|it| it < now);
+    let mut within = visits.iter().filter(|it| lapse.has(it.date));
+    !last.lacks && within.any(|it| began_in_time || it.keys.is_some())
 }
 
-/// Whether an `unsure` sending was the first, for notes that are whole. It was in doubt only because the station had
-/// yet to recover, if that has lost no key since.
-pub(crate) fn was_first(unsure: &Resend, status: &Status) -> bool {
-    let (epoch, run) = (unsure.epoch, unsure.unanswered);
-    (status.lapse).is_some_and(|it| !it.until.covers(Stamp { epoch, run }))
-}
-
-/// The earliest sending in `lines` that the station may have taken, and whether it was noted first.
-pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<(&Resend, bool)> {
-    let open = lines.rsplit(Option::is_none).next()?;
-    let earliest = open
-        .iter()
-        .flatten()
-        .enumerate()
-        .min_by_key(|it| it.1.unanswered);
-    earliest.map(|(at, it)| (it, at == 0))
-}
-
-/// The `resend` of now, for a key that may have been sent within the station's lapse. No clock may date that later.
-pub(crate) fn from_before_the_lapse(mut resend: Resend, status: &Status) -> Resend {
-    if let Some(lapse) = status.lapse {
-        (resend.unanswered, resend.epoch) = (resend.unanswered.min(lapse.after.unwrap_or(0)), 0);
-        resend.date.iter_mut().for_each(Receipt::forget_leap);
+/// The station has said `undated` to a key that its lapse had put in doubt. Until it takes such keys again, no
+/// earlier visit may vouch for one after a second loss.
+pub(crate) fn note_lack(folder: &Path, status: &Status) {
+    let note = Note::under("sent/", folder, status, "");
+    if let Some(Visit { date, .. }) = note.read::<Visit>().pop().filter(|it| !it.lacks) {
+        let lack = Visit {
+            date,
+            lacks: true,
+            ..Visit::default()
+        };
+        // Notes that cannot be written vouch for nothing.
+        let _ = note.append_if(&lack, |_| true);
     }
-    resend
+}
+
+/// The lines of `key`. Release 0.16.0 kept that of a key in doubt apart, and it is brought over here.
+fn sendings(folder: &Path, status: &Status, key: &str) -> Vec<Option<Sending>> {
+    let note = Note::of(folder, status, key);
+    if let Some(resend) = Note::under("unsure/", folder, status, key).read().pop() {
+        let doubt = Some(Doubt::Lasting);
+        let _ = note.append_if(&Some(Sending { resend, doubt }), |lines| lines == 0);
+    }
+    note.read()
+}
+
+/// The sendings that the station may have taken.
+fn open(lines: &[Option<Sending>]) -> impl Iterator<Item = &Sending> {
+    lines.rsplit(Option::is_none).take(1).flatten().flatten()
+}
+
+/// The earliest of those, and whether it was noted first.
+pub(crate) fn first_sending(lines: &[Option<Sending>]) -> Option<(&Resend, bool)> {
+    let earliest = (open(lines).enumerate()).min_by_key(|it| it.1.resend.unanswered);
+    earliest.map(|(at, it)| (&it.resend, at == 0))
 }
 
 /// Stands for a first sending of which nothing is known.

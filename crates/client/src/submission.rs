@@ -36,6 +36,10 @@ pub struct Submission {
     /// Whether no sending of its key came before that date, and each one since has carried it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub first_date: bool,
+    /// Whether its key may have been sent before the first sending that it dates. The station then decides, as
+    /// for a key with no date.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsure: bool,
 }
 
 impl Submission {
@@ -141,6 +145,7 @@ impl From<&Input> for Submission {
             receipt: input.receipt.clone(),
             date: input.date.clone(),
             first_date: input.first_date,
+            unsure: input.is_unsure,
             ..change
         }
     }
@@ -171,6 +176,7 @@ impl TryFrom<&Submission> for Input {
             receipt: submission.receipt.clone(),
             date: submission.date.clone(),
             first_date: submission.first_date,
+            is_unsure: submission.unsure,
             revision: 0,
         })
     }

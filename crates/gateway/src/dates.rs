@@ -32,7 +32,9 @@ pub(crate) struct Dates {
     started: Instant,
     /// Whether the station told the time when it was last asked. One that is shut out takes nothing at any time.
     pub is_current: bool,
+    /// As its last status had them.
     pub lapse: Option<Lapse>,
+    pub forgot_keys: bool,
 }
 
 impl Dates {
@@ -44,6 +46,7 @@ impl Dates {
             started: Instant::now(),
             is_current: false,
             lapse: None,
+            forgot_keys: false,
         })
     }
 
@@ -55,7 +58,8 @@ impl Dates {
     pub fn note(&mut self, status: &Status, store: &Store) -> Result<()> {
         // A spare that waits for its epoch is silent too, and has had no date to give.
         let is_shut_out = status.silent && self.latest.is_some();
-        (self.is_current, self.lapse) = (status.resend.is_some() || is_shut_out, status.lapse);
+        self.is_current = status.resend.is_some() || is_shut_out;
+        (self.lapse, self.forgot_keys) = (status.lapse, status.forgot_keys);
         let Some(mut date) = status.resend.as_ref().and_then(|it| it.date.clone()) else {
             return Ok(());
         };

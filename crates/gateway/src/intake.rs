@@ -144,9 +144,12 @@ impl Batch {
         keys: &Keys,
     ) -> Result<()> {
         request.note_publishing(not_before.since().run);
-        let may_be_repeat = request.kind == Kind::Input && !request.is_dated(self.reading);
         // This process would have any key that was first sent after a date of its own.
-        if since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process) {
+        let is_own = since.is_none() && request.envelope.gateway.as_ref() == Some(&self.process);
+        // A reading needs to say no more than that, and so takes its place in the queue.
+        let is_dated = request.is_dated(self.reading) || is_own && request.reading().is_some();
+        let may_be_repeat = request.kind == Kind::Input && !is_dated;
+        if is_own {
             // An unproven clock's date is too early. A reading needs none if no other has come since.
             let is_last = self.is_after_last_reading(&request, requests) != Some(false);
             let is_in_order = is_last && self.reading.is_some_and(|it| it.next_run > self.now.run);
@@ -161,10 +164,13 @@ impl Batch {
         if since.is_none() && self.is_after_last_reading(&request, requests) == Some(true) {
             request.follow_readings();
         }
+        if doubt.is_some() {
+            request.doubt(self.now, self.reading);
+        }
         request.heed_sender();
         match (since, doubt) {
             (Some(_), _) => request.resume(),
-            (None, Some(_)) => request.doubt(self.now, self.reading),
+            (None, Some(_)) => {}
             (None, None) => request.date_by_clock(self.reading),
         }
         requests.recall_refusal(&self.fleet, &mut request)?;

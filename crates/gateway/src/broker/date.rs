@@ -48,6 +48,9 @@ struct Date {
     /// With that, when the keys were sent that the station may lack.
     #[serde(default)]
     lapse: Option<Lapse>,
+    /// Whether it is known to lack some.
+    #[serde(default)]
+    forgot_keys: bool,
     /// Earlier dates, each with its age in seconds.
     dates: Vec<(Receipt, u64)>,
     /// How many its process, the `gateway` of `resend`, had published before.
@@ -243,12 +246,16 @@ impl<'a> Session<'a> {
         let tenure = (view.status.as_ref()).and_then(|it| Some(it.last_commit.as_ref()?.epoch));
         drop(view);
         let needs_dates = self.gateway.keys.doubt().is_some();
+        let known = self.gateway.dates();
+        let (lapse, forgot_keys) = (known.lapse.filter(|_| needs_dates), known.forgot_keys);
+        drop(known);
         let date = Date {
             fleet: self.fleet_id.clone(),
             resend,
             stale,
             needs_dates,
-            lapse: self.gateway.dates().lapse.filter(|_| needs_dates),
+            lapse,
+            forgot_keys,
             dates,
             number,
             taken: requests.taken(),

@@ -82,14 +82,16 @@ impl Session<'_> {
         // Under 3.1.1 that has no flag, and only what comes with a subscription has.
         let (store, is_old) = (&self.gateway.store, self.link.wire.is_old());
         let name = format!("{RETAINED}{}", blake3::hash(&message.payload));
-        let is_replayed = message.is_retained && (is_old || is_catching_up && !message.was_queued)
-            || (message.is_retained || is_old) && store.get::<bool>(&name)?.is_some();
+        let was_refused = (message.is_retained || is_old) && store.get::<bool>(&name)?.is_some();
+        let is_replayed = is_old || is_catching_up && !message.was_queued || was_refused;
         let origin = Origin {
             not_before: self.dating.heard.clone(),
-            retention: match (is_replayed, message.is_retained) {
-                (true, _) => Retention::Replayed,
-                (false, true) => Retention::Published,
-                (false, false) => Retention::None,
+            retention: match message.is_retained {
+                true if is_replayed => Retention::Replayed,
+                true => Retention::Published,
+                // Its sender may have sent it again as advised, which looks the same as a bridge's copy.
+                false if was_refused => Retention::Published,
+                false => Retention::None,
             },
         };
         let (requests, keys) = (&self.gateway.requests, &self.gateway.keys);

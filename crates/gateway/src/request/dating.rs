@@ -40,7 +40,8 @@ impl Request {
 
     /// Whether its sender says when its key was first sent. A run that is yet to come is another fleet's.
     pub fn is_dated(&self, reading: Option<Reading>) -> bool {
-        (self.first.since).is_some_and(|since| reading.is_none_or(|it| since.run <= it.next_run))
+        let since = self.first.since.filter(|_| !self.first.is_unsure);
+        since.is_some_and(|since| reading.is_none_or(|it| since.run <= it.next_run))
     }
 
     /// No other gateway can have sent it. If it is dated `now`, the clock may then [date it](Self::date_by_clock) better.
@@ -72,9 +73,13 @@ impl Request {
         }
     }
 
-    /// It has no date, and came `now`. Its key may have been sent ever since its own `since`.
+    /// It has no sure date, and came `now`. Its key may have been sent ever since its own `since`. Call it while it
+    /// has all that its sender said.
     pub fn doubt(&mut self, now: Stamp, reading: Option<Reading>) {
-        (self.undated_at, self.arrival, self.is_loaded) = (Some(now), reading, true);
+        // Even if the station takes undated keys, it may have lost the sending that an unsure sender knows of.
+        let known = self.first.since.filter(|_| self.first.is_unsure);
+        self.undated_at = Some(known.map_or(now, |it| it.meet(now)));
+        (self.arrival, self.is_loaded) = (reading.filter(|_| known.is_none()), true);
     }
 
     /// It is a reading that came after all of its field that are ahead of it, whatever the date that it carries.
@@ -134,6 +139,7 @@ impl Request {
     pub fn heed_sender(&mut self) {
         let First {
             since,
+            is_unsure: _,
             date,
             given,
             place,

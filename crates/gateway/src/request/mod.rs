@@ -128,6 +128,8 @@ pub(crate) struct Request {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct First {
     since: Option<Stamp>,
+    /// Whether there may have been one before that.
+    is_unsure: bool,
     date: Option<Box<Receipt>>,
     given: Option<Run>,
     place: Option<u32>,
@@ -143,6 +145,7 @@ impl Body {
                 let epoch = it.epoch.take().unwrap_or(0);
                 first.since = it.unanswered.take().map(|run| Stamp { epoch, run });
                 (first.date, it.first_date) = (it.date.take(), false);
+                first.is_unsure = std::mem::take(&mut it.unsure);
             }
             Body::Order(it) => {
                 (first.given, first.place) = (it.given.take(), it.place.take());

@@ -32,6 +32,8 @@ pub struct Input {
     /// Whether no sending of its key came before that date, and each one since has carried it. Only then is
     /// its [leap](Receipt::leap) believed.
     pub first_date: bool,
+    /// Whether its client may lack a sending from before those that it dates. Its dates then vouch for no key.
+    pub is_unsure: bool,
     /// For a total: the revision of the tally that its count goes on from. That is 0 until the season has had
     /// an addition or a correction.
     pub revision: u32,
@@ -50,6 +52,7 @@ impl Input {
             receipt: None,
             date: None,
             first_date: false,
+            is_unsure: false,
             revision: 0,
         }
     }

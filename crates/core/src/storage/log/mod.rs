@@ -81,7 +81,8 @@ impl Stamp {
         }
     }
 
-    fn meet(self, other: Stamp) -> Stamp {
+    /// The earlier epoch, with the earlier run.
+    pub fn meet(self, other: Stamp) -> Stamp {
         Stamp {
             epoch: self.epoch.min(other.epoch),
             run: self.run.min(other.run),

@@ -151,10 +151,13 @@ impl Input {
         receipts.filter_map(|it| it.clues.dated_in).min()
     }
 
-    /// If it has a key and does not say that it is a resend: the earliest that it can have been sent, if that is
+    /// If it has a key and does not say when that was first sent: the earliest that it can have been, if that is
     /// before `now`. The run of a wait is no date for that, nor is a correction's, which its client
     /// keeps whether or not it knows of an earlier sending.
     pub(super) fn key_since(&self, now: Stamp) -> Option<Stamp> {
+        if self.is_unsure && self.key.is_some() {
+            return Some(Stamp::default());
+        }
         let date = self
             .date
             .as_ref()
