@@ -52,6 +52,26 @@ fn a_repeat_that_came_before_the_loss_was_noticed_does_not_go_on_into_a_new_seas
     assert_eq!(fleet.play(3), 0);
 }
 
+/// An empty log takes any later season for a new one, in which an addition of its own covers a correction.
+#[test]
+fn a_log_that_knows_of_its_loss_acknowledges_no_correction_that_it_may_have_to_drop() {
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    fleet.add(50);
+    fleet.add(-10);
+    assert_eq!(fleet.play(2), 40);
+    fleet.wipe(Lost);
+    fleet.add(30);
+    let correction = by(-5).key("fix");
+    assert_eq!(
+        fleet.offer_as_it_is(correction.clone()),
+        Err(Refusal::AwaitsRow)
+    );
+    assert_eq!(fleet.play(2), 70);
+    fleet.offer(correction).unwrap();
+    assert_eq!(fleet.play(1), 65);
+}
+
 #[test]
 fn a_date_from_before_the_loss_does_not_pass_for_that_of_a_new_key() {
     let mut fleet = Fleet::new();
