@@ -49,5 +49,5 @@ A child that could commit in place of its parent would end all rivalry, but it c
 ## What is left
 
 - Every rover sits out its first run of a season, since only that commit tells it what the old season counted. One with no entry in doubt could work that out alone, but its entry has no bit to say so. [It needed none](a-season-s-first-run.md).
-- With no fence the beacon stays at the end of the run.
+- With no fence the beacon stayed at the end of the run. [One now opens it](a-beacon-that-opens-gossip.md).
 - On a real clock the changeover has three quarters of a save, and the time until the invitations. That was not measured on a card.

@@ -513,8 +513,7 @@ fn first_sum_after_an_absence(misses_the_commit: bool) -> Value {
 }
 
 #[test]
-#[should_panic(expected = "its first run back")]
-fn known_issue_with_no_fence_a_rover_that_missed_a_change_is_counted_at_once() {
+fn with_no_fence_a_rover_that_missed_a_change_is_counted_at_once() {
     assert_eq!(first_sum_after_an_absence(false), 255 - 8, "the control");
     assert_eq!(
         first_sum_after_an_absence(true),

@@ -22,6 +22,7 @@ mod old_fence;
 mod old_folders;
 mod old_rows;
 mod open;
+mod openings;
 mod over_the_air;
 mod periods;
 mod refusals;

@@ -188,6 +188,12 @@ impl Radio for ChannelRadio {
             self.retune();
             self.connection = None;
         }
+        // The channel asks a station that attaches for all its plans again.
+        if host.has_outdated_plans() {
+            self.retune();
+            (self.connection, self.session.has_time) = (None, false);
+            host.lose_time();
+        }
         if self.connection.is_none() && self.wake.is_some_and(|wake| Instant::now() < wake) {
             return;
         }
@@ -324,8 +330,9 @@ impl Session {
                 }
                 ToStation::AskDone => {
                     host.settle();
-                    // A search has found another timetable. The clock must wait until the radio is tuned to that.
-                    if self.is_between_runs && self.tell_epoch(host, output) {
+                    // A search has found another timetable. The clock must wait until the radio is tuned to that, or has new plans.
+                    let has_moved = self.is_between_runs && self.tell_epoch(host, output);
+                    if has_moved || host.has_outdated_plans() {
                         self.may_retune = true;
                         break;
                     }

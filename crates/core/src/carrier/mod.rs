@@ -137,7 +137,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         false
     }
 
-    /// Whether the station may enter the run under way, and has said and heard nothing under its keys.
+    /// Whether the station may enter the run under way, and has given no word in it that binds it.
     fn is_untouched(&self) -> bool {
         false
     }

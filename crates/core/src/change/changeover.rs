@@ -52,6 +52,8 @@ pub struct Changeover {
     is_bound: bool,
     /// Whether its last run has brought it an epoch that is committed.
     was_told: bool,
+    /// With no fence, the last run whose opening has brought an announcement. The driver may take blocks to read that.
+    read_beacon_in: Option<Run>,
     /// Whether its hardware is new, and it has yet to hear that its epoch is in force.
     awaits_epoch: bool,
     /// Whether the operator has given the pending epoch to this very station. It then hands that in whenever the
@@ -109,6 +111,7 @@ impl Changeover {
             stays_through: None,
             is_bound: false,
             was_told: false,
+            read_beacon_in: None,
             awaits_epoch: false,
             is_handed: false,
             is_unsaved: false,
@@ -332,6 +335,9 @@ impl Changeover {
     pub fn take_heard(&mut self, node: &mut Node) -> Vec<Heard> {
         let may_switch = self.may_switch(node);
         let pieces = (self.courier.as_mut()).and_then(|it| it.take_pieces(may_switch));
+        if pieces.as_ref().is_some_and(|it| it.has_begun) && self.fleet.fence().is_none() {
+            self.read_beacon_in = Some(node.keys().run());
+        }
         let mut heard = self.take_delivered(node);
         heard.extend(pieces.map(Heard::Pieces));
         heard.append(&mut self.early);
@@ -458,15 +464,15 @@ impl Changeover {
 
     /// Whether the coming beacon, or the one that has just ended, may bring an epoch in time for an entry in that.
     fn may_change_at_beacon(&self, node: &Node) -> bool {
-        let last_slot = self.fleet.timing().last_slot_to_enter();
-        let Some((courier, last_slot)) = self.courier.as_ref().zip(last_slot) else {
+        let slots = self.fleet.timing().slots_to_change_over();
+        let Some(courier) = self.courier.as_ref().filter(|_| !slots.is_empty()) else {
             return false;
         };
         match node.time() {
-            Some(Time::At { run, slot }) if slot == last_slot => {
-                courier.has_begun_epoch() || self.is_due(run)
+            Some(Time::At { run, slot }) if slots.contains(&slot) => {
+                courier.has_begun_epoch() || self.is_due(run) || self.read_beacon_in == Some(run)
             }
-            Some(Time::At { slot, .. }) if slot < last_slot => true,
+            Some(Time::At { slot, .. }) if slot < slots.start => true,
             _ => self.is_between_runs(node),
         }
     }

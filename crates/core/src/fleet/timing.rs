@@ -51,15 +51,23 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// Whether `slot` carries the announcement of the epoch in force. With no fence, one slot in four of a
-    /// run's last eighth does, by when most runs are decided.
+    /// Whether `slot` carries the announcement of the epoch in force. With no fence, a run's [first blocks](Self::opening_slots)
+    /// do, and one slot in four of its last eighth, by when most runs are decided.
     pub fn is_beacon(&self, slot: Slot) -> bool {
         match self.timetable {
             Some(_) => self
                 .block_at(slot)
                 .is_some_and(|it| it.kind == PhaseKind::Beacon),
-            None => slot >= self.slots_per_run / 8 * 7 && slot % 4 == 1,
+            None => {
+                slot < self.opening_slots() || slot >= self.slots_per_run / 8 * 7 && slot % 4 == 1
+            }
         }
+    }
+
+    /// With no fence, the slots of the beacon that opens a run: a quarter of the time in which entries are saved, in
+    /// whole blocks. The rest is for a rover that it tells of a later epoch, to change over and enter in that.
+    pub fn opening_slots(&self) -> Slot {
+        (self.entry_slot / 4).next_multiple_of(self.block_slots)
     }
 
     /// The timing of a valid class.
@@ -92,10 +100,17 @@ impl Timing {
         }
     }
 
-    /// The slot at which the beacon is over, if a station then still has time to save its entry.
-    pub(crate) fn last_slot_to_enter(&self) -> Option<Slot> {
-        let block = (self.timetable.as_ref()).map(|_| self.block(AFTER_BEACON as u64))?;
-        (block.slot_ns >= self.save_ns()).then_some(block.first_slot)
+    /// The slots from the end of the beacon in which a station may put its entry off to change over. On a fence
+    /// there are none unless it then still has time to save that.
+    pub(crate) fn slots_to_change_over(&self) -> Range<Slot> {
+        if self.timetable.is_none() {
+            return self.opening_slots()..self.entry_slot;
+        }
+        let block = self.block(AFTER_BEACON as u64);
+        match block.slot_ns >= self.save_ns() {
+            true => block.first_slot..block.end_slot(),
+            false => 0..0,
+        }
     }
 
     pub(super) fn run_ns(&self) -> u64 {

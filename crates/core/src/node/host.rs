@@ -132,6 +132,12 @@ pub trait Host {
     /// before it.
     fn hear(&mut self, slot: Slot, frame: &[u8]);
 
+    /// Whether a beacon has outdated the plans that were given for the run under way. A radio that holds many must
+    /// drop them, [lose the time](Self::lose_time), and ask again.
+    fn has_outdated_plans(&self) -> bool {
+        false
+    }
+
     /// Whether the receiver should stay on until the next run. Ask after each deadline. The station has
     /// lost its fleet, which may have gone on to an epoch whose runs are at another time.
     fn searches(&mut self) -> bool {

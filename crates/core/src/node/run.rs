@@ -59,7 +59,7 @@ impl Node {
         if slot >= self.fleet.timing().cutoff_slot {
             return self.close();
         }
-        self.awaits_beacon &= Some(slot) <= self.fleet.timing().last_slot_to_enter();
+        self.awaits_beacon &= slot < self.fleet.timing().slots_to_change_over().end;
         // An entry that has waited for the invitations must be in before the contest begins.
         if (self.active()).is_some_and(|it| it.takes_own_entry() && it.base() != Base::Awaited) {
             self.take_part();
@@ -93,12 +93,17 @@ impl Node {
             account.leave_quorums();
         }
         let (as_voter, as_rover) = (carrier.takes_voters_entry(), carrier.takes_own_entry());
-        let is_due = (as_voter || as_rover) && !self.awaits_beacon;
+        // With no fence the beacon takes from the time of the save, so only the entry itself waits for it.
+        let may_save = !self.awaits_beacon || self.fleet.fence().is_none();
+        let is_due = (as_voter || as_rover) && may_save;
         if is_due && self.endorsed.try_open(run, calendar, &mut account.saver) {
             if as_voter && !account.saver.holds_up(Record::Endorsed) {
                 carrier.enter_as_voter(account.voter.fixed_disk(self.fleet.link(), run));
             }
-            if as_rover && let Some((entry, bundle)) = account.enter(run, || carrier.base()) {
+            if as_rover
+                && let Some((entry, bundle)) = account.enter(run, || carrier.base())
+                && !self.awaits_beacon
+            {
                 carrier.enter(entry, bundle);
             }
         }

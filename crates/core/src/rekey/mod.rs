@@ -399,6 +399,7 @@ mod tests {
             frame_len: 84,
             block_slots: 100,
             slots_per_run: 800,
+            entry_slot: 0,
             ..Timing::of(&Class::new(30, 1, 2, 3))
         };
         let (tree, mut readers) = (KeyTree::new(&[1; 32]), Readers::default());

@@ -548,6 +548,10 @@ impl Host for Air<'_> {
         Some(plan)
     }
 
+    fn has_outdated_plans(&self) -> bool {
+        self.shared.gate().has_outdated_plans
+    }
+
     fn sync_words(&mut self, run: Run) -> Option<SyncWords> {
         self.shared.gate().sync_words(run)
     }

@@ -36,6 +36,10 @@ pub(super) struct Gate {
     pub shut_out_from: Option<Run>,
     /// Whether its hardware is new, and the epoch may never take force.
     only_listens: bool,
+    /// The last run that the radio has had a plan of these draws for.
+    planned_through: Option<Run>,
+    /// Whether the beacon that opens a run has outdated plans which the radio was given ahead.
+    pub has_outdated_plans: bool,
     pub clock: Timekeeper,
     /// How long the radio's clock last took to answer.
     pub delay: Duration,
@@ -59,6 +63,8 @@ impl Gate {
             former: Vec::new(),
             shut_out_from: None,
             only_listens: true,
+            planned_through: None,
+            has_outdated_plans: false,
             delay: Duration::ZERO,
             asked_at: None,
             bad_reading: None,
@@ -96,12 +102,24 @@ impl Gate {
         if let Some(barred) = self.next.take_if(|_| orders.is_barred) {
             self.offered = Some(barred);
         }
+        if self.only_listens && !orders.only_listens {
+            self.outdate_plans();
+        }
         (self.shut_out_from, self.only_listens) = (orders.shut_out_from, orders.only_listens);
+    }
+
+    /// Has the radio ask again for its plans of the run under way, if the station can still enter that.
+    fn outdate_plans(&mut self) {
+        let (planned, epoch) = (self.planned_through.take(), &self.draws.identity);
+        self.has_outdated_plans |= planning(epoch) == Planning::Ahead
+            && matches!(self.clock.now(), Some(Time::At { run, slot })
+                if Some(run) <= planned && slot <= epoch.fleet.timing().entry_slot);
     }
 
     /// Goes on in `epoch`, if that is the next.
     pub fn enter(&mut self, epoch: &Identity) {
         if let Some(next) = (self.next).take_if(|it| it.identity.card.key_id == epoch.card.key_id) {
+            self.outdate_plans();
             let last_run = self.identity().last_run_at(self.clock.latest());
             let latest = last_run.map_or(epoch.begins(), |run| {
                 epoch.deadline(run).max(epoch.begins())
@@ -139,7 +157,7 @@ impl Gate {
     }
 
     pub fn lose_time(&mut self) {
-        self.asked_at = None;
+        (self.asked_at, self.has_outdated_plans) = (None, false);
         self.clock.lose_time();
         (self.bad_reading, self.bad_fix) = (None, None);
     }
@@ -166,20 +184,22 @@ impl Gate {
         self.bad_fix = draws.fault_of(fix);
         // New hardware that waits for its first run may hear that the fleet has gone further.
         let is_early = run < draws.identity.not_before();
-        // In a rest a carrier has a plan only to hear whether a later epoch has ended that.
+        self.planned_through = self.planned_through.max((!is_next).then_some(run));
+        // In a rest a station has a plan only to hear whether a later epoch has ended that.
+        let rests = !draws.identity.fleet.plays(run);
+        let is_opening = layout.first_slot < current.fleet.timing().opening_slots();
         let plays = draws.identity.card.roster.lost_cover().is_none()
-            && (draws.identity.fleet.plays(run)
-                || carrier.is_some() && layout.kind == PhaseKind::Beacon)
+            && (!rests || is_opening || carrier.is_some() && layout.kind == PhaseKind::Beacon)
             && (!is_early || layout.kind == PhaseKind::Beacon);
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.not_before())
             .is_some_and(|first| run >= first);
-        plays.then(
-            || match is_shut_out || is_early || self.only_listens && !is_next {
+        plays.then(|| {
+            match is_shut_out || is_early || rests && is_opening || self.only_listens && !is_next {
                 true => listening(&layout),
                 false => carrier.or_else(|| draws.plan(run, block, fix)),
-            },
-        )?
+            }
+        })?
     }
 
     pub fn sync_words(&self, run: Run) -> Option<SyncWords> {

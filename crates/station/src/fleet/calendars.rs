@@ -24,6 +24,13 @@ impl Roster {
         if is_in_the_way && (self.fence.is_some() || parent.fence.is_some()) {
             used.push(parent.calendar());
             self.keep_clear(&used, parent, may_share_air)?;
+        } else if is_in_the_way {
+            // With no fence the air may be shared. But a rover can join a run only if it has not begun that alone.
+            used.push(parent.calendar());
+            match self.calendar().ahead_of(&used) {
+                Some(ahead) => self.shift_ns = ahead.shift_ns,
+                None => drop(used.pop()),
+            }
         }
         self.ledger.calendars = used.split_off(used.len().saturating_sub(CALENDARS_KEPT));
         self.offset_ns = parent.offset_ns + self.shift_ns - parent.shift_ns;

@@ -104,6 +104,11 @@ impl Carrier for Gossiper {
         }
     }
 
+    /// What it passes on of others' entries binds it to nothing.
+    fn is_untouched(&self) -> bool {
+        self.takes_own_entry()
+    }
+
     fn takes_own_entry(&self) -> bool {
         self.round.as_ref().is_some_and(Round::takes_own_entry)
     }

@@ -76,9 +76,10 @@ impl Conductor {
         let idle = calendar.is_idle(self.time);
         let standing = self.is_at_hold() || self.waits_for_stations();
         // As in the simulator, a run's first plans are asked for once the run has started.
-        // Stations of another timetable may have heard its beacon, and join it.
+        // Stations that have heard its beacon may join it: from another timetable, or with no fence from an earlier epoch.
         let follows_beacon = matches!(self.time, Time::At { slot: slot @ 1.., .. }
-            if self.has_others() && calendar.0.timetable.is_some() && calendar.0.is_beacon(slot - 1));
+            if slot == calendar.0.opening_slots()
+                || self.has_others() && calendar.0.timetable.is_some() && calendar.0.is_beacon(slot - 1));
         let starts_run = self.clock == Clock::Virtual && (self.is_at_run_start() || follows_beacon);
         let barrier = idle || standing || starts_run;
         // Stations save their outcomes at the cutoff slot, so it is as urgent as the deadline.
