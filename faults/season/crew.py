@@ -53,7 +53,7 @@ class Crew:
         self.changes = 0
         # For each id that a change names, when its errands are done.
         self.busy_until: dict[int, float] = {}
-        self.last_first_run, self.last_epoch = site.first_run, 0
+        self.last_epoch = 0
         # The change that each epoch makes, and its new hardware.
         self.epochs: dict[int, tuple[Line, list[Machine]]] = {}
         self.dropped: set[int] = set()
@@ -106,7 +106,7 @@ class Crew:
     def is_idle(self, kind: str) -> bool:
         """Whether no other change is under way. A visit to every station needs them all sound."""
         site = self.site
-        is_over = site.epoch >= self.last_epoch and site.at > self.last_first_run + 2
+        is_over = site.epoch >= self.last_epoch and site.at > site.last_first_run + 2
         can_visit = not any(
             it.fault in ("pause", "sleep", "full-disk", "image") for it in site.machines
         )
@@ -529,7 +529,7 @@ class Crew:
         if not told["out"] or told["epoch"] < self.last_epoch and told["epoch"] in self.epochs:
             return
         self.epochs.setdefault(told["epoch"], (change | {"first_run": first_run}, new))
-        self.last_first_run = max(first_run, self.last_first_run * change.get("is_rival", False))
+        site.last_first_run = max(first_run, site.last_first_run * change.get("is_rival", False))
         self.last_epoch = max(told["epoch"], self.last_epoch * change.get("is_rival", False))
         if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest", "voters"):
             self.held_for = told["epoch"]

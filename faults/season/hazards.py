@@ -22,6 +22,7 @@ OF_GATEWAYS = ("kill", "kill", "pause", "cut", "full-disk", "restore", "wipe")
 BESIDE_THE_STORE = (OWN_LOG, KEY_LIST, LOG_TRACE, "identity/mark", "identity/records")
 # The promises allow one of so few voters to lose both files between two commits.
 COMMITS_BETWEEN_LOSSES = 2
+RUNS_TO_PASS_THE_VOTE = 2
 
 
 class Hazards:
@@ -98,6 +99,11 @@ class Hazards:
         relays, kind = [it for it in self.site.machines if not it.is_rover], draw.choice(OF_FENCES)
         for relay in relays[:1]:
             kind = self.bearable(relay, kind, until)
+        # The promises need some station to keep the last run that had rovers or a change.
+        last_commit = max(it.last_commit for it in self.site.machines)
+        needed = min(last_commit, self.site.last_first_run + RUNS_TO_PASS_THE_VOTE * self.site.rest)
+        if kind == "wipe-all" and all(it.last_commit < needed for it in self.site.rovers()):
+            kind = "wipe"
         # All of them, or about three in four.
         share = draw.choice((1, 1, 0.75))
         for relay in (it for it in relays if draw.random() < share):

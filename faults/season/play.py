@@ -133,7 +133,7 @@ class Season:
             while site.last_run != site.last_played:
                 await self.do_errands()
                 await self.end_run()
-            is_quiet = not left and not site.errands and site.at > self.crew.last_first_run + 2
+            is_quiet = not left and not site.errands and site.at > site.last_first_run + 2
             is_quiet = is_quiet and self.crew.is_done
             if is_quiet or run == MOST_CALM_RUNS - 1:
                 site.note("closing")

@@ -94,6 +94,8 @@ class Site:
         self.retired: set[int] = set()
         self.cuts: list[list[int]] = []
         self.season_from = self.fence_from = first_run
+        # That of the latest change.
+        self.last_first_run = first_run
         # The season that began with `season_from`.
         self.season = 0
         # The epochs that have been seen to commit, and the rest that epochs have set.

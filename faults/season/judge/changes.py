@@ -175,5 +175,7 @@ def judge_last_state(record: Record, verdict: Verdict) -> None:
     for it in record.last_words["disk"]:
         station, at = it["station"], it["at"]
         verdict.require(not it["open"], "secret", station, at, f"others can read {it['open']}")
-        is_current = it["epochs"] == [latest] or it["machine"] != holders.get(station)
+        # A change that has lapsed stays held, in case a run that the station missed has named it.
+        held = set(it["epochs"]) - {it["epoch"] for it in lapsed(record) if it["epoch"] > latest}
+        is_current = held == {latest} or it["machine"] != holders.get(station)
         verdict.require(is_current, "caught-up", station, at, f"has keys of epochs {it['epochs']}")
