@@ -26,6 +26,12 @@ New hardware has no mark either. Our first rule counted its first save as a reco
 
 The next 90 histories had a loss just after the proposal that names the change had spread. No relay had voted, but the rovers held that proposal, and a name was dropped only on the word of sound disks. A mark shows a vote as well as a store does, so voters that are behind now count toward dropping it.
 
+## A third
+
+Seed 305 lost every store, and later put an old backup back. Where no rover had come, nothing had committed since that backup, so it made the disks sound with no recovery on record, and the change began. Its twin had recovered, and the backup put it behind again.
+
+So a voter also records each run that it ends with a disk that is behind. That goes with its link estimates, of which a copy outlives the store.
+
 ## Cost
 
 A change that is under way when the stores are lost lapses, 18 runs after it was due, and must be given again. A theft does not. The store has one more small record, written once for each recovery.

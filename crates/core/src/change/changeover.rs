@@ -403,8 +403,8 @@ impl Changeover {
         (self.next()).is_some_and(|it| !it.has_keys && it.epoch.not_before <= run)
     }
 
-    /// Rovers decide whether and when lost disks are recovered, and posts hear a change begin. So a voter that has
-    /// recovered since a command was signed never helps to name that, and with no other quorum it lapses. A theft
+    /// Rovers decide whether and when lost disks are recovered, and posts hear a change begin. So a voter whose disk has
+    /// been unsound since a command was signed never helps to name that, and with no other quorum it lapses. A theft
     /// must not.
     fn abstains(
         &self,

@@ -107,34 +107,46 @@ impl Node {
     /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
     pub fn recall_link_estimates(&mut self, copy: &[u8]) {
         let stored_at = self.measured().and_then(|it| it.1.stored_at);
-        self.take_measured(read_link_estimates(copy).filter(|it| stored_at < it.1.stored_at));
+        let measured = self.read_link_estimates(copy);
+        self.take_measured(measured.filter(|it| stored_at < it.1.stored_at));
     }
 
     /// Link estimates that cannot be read are measured again. A microcontroller has no room for their reader.
     pub(super) fn load_link_estimates(&mut self, store: &dyn Store) {
         if !IS_SMALL && let Ok(Some(bytes)) = store.get(Record::LinkEstimates) {
-            self.take_measured(read_link_estimates(&bytes));
+            let measured = self.read_link_estimates(&bytes);
+            self.take_measured(measured);
         }
     }
 
     pub(super) fn save_link_estimates(&mut self) {
         if let Some(measured) = self.measured() {
+            self.note_unsound_disk();
             let (away_m, astray) = (measured.1.away_m, &measured.1.astray);
-            let all = (&measured, self.now, away_m, astray);
+            let all = (
+                &measured,
+                self.now,
+                away_m,
+                astray,
+                self.account.voter.recovery,
+            );
             (self.account.saver).save_record(encode(Record::LinkEstimates, &all));
         }
     }
-}
 
-fn read_link_estimates(bytes: &[u8]) -> Option<Measured> {
-    let mut measured: Measured;
-    (
-        measured,
-        measured.1.stored_at,
-        measured.1.away_m,
-        measured.1.astray,
-    ) = Record::LinkEstimates.decode(bytes).ok()?;
-    Some(measured)
+    /// It also takes the copy of [`Record::Recovery`] that they have.
+    fn read_link_estimates(&mut self, bytes: &[u8]) -> Option<Measured> {
+        let (mut measured, recovery): (Measured, Option<_>);
+        (
+            measured,
+            measured.1.stored_at,
+            measured.1.away_m,
+            measured.1.astray,
+            recovery,
+        ) = Record::LinkEstimates.decode(bytes).ok()?;
+        self.account.voter.recovery = self.account.voter.recovery.max(recovery);
+        Some(measured)
+    }
 }
 
 pub(super) fn post(fleet: &Fleet, id: StationId) -> Option<[u8; 32]> {

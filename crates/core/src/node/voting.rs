@@ -75,9 +75,17 @@ impl Node {
         (is_forced && last.epoch < link.number && last.run >= link.start.run).then_some(last.run)
     }
 
-    /// When a fixed voter's disk last became sound again.
+    /// When a fixed voter's disk was last not sound.
     pub(crate) fn last_recovery(&self) -> Option<Recovery> {
         self.account.voter.recovery.filter(|_| !IS_SMALL)
+    }
+
+    /// Notes whether a fixed station ends a run without what it has voted for. A backup may yet make it sound.
+    pub(super) fn note_unsound_disk(&mut self) {
+        let (run, command) = (self.keys.run(), self.command.map(|it| it.serial));
+        if matches!(self.voters_disk(), Some(Disk::Behind { .. })) {
+            self.account.voter.recovery = Some(Recovery { run, command });
+        }
     }
 
     /// Saves the proposal of the run under way, once, if the station votes and holds that.
@@ -133,7 +141,8 @@ impl Node {
         self.pass_on_replica(load::<Vec<u8>>(store, Record::Replica)?.as_deref());
         self.last_header = self.account.voter.replica;
         if !IS_SMALL {
-            self.account.voter.recovery = load(store, Record::Recovery)?;
+            let recovery = &mut self.account.voter.recovery;
+            *recovery = load(store, Record::Recovery)?.max(*recovery);
         }
         Ok(())
     }

@@ -49,7 +49,7 @@ pub enum Record {
     Replica,
     /// What the station has last voted for. A driver [keeps it apart](crate::Node::recall_mark) if it can.
     Mark,
-    /// When a fixed station's disk last became sound again.
+    /// When a fixed station's disk was last not sound.
     Recovery,
     /// The runs in which the station may have endorsed a proposal that it never held.
     Endorsed,
@@ -189,7 +189,10 @@ impl Record {
                 match (*format, is_json(self)) {
                     (..=FORMAT_VERSION, true) => serde_json::from_slice(value).ok(),
                     (FORMAT_VERSION, false)
-                        if !matches!(self, Record::Outbox | Record::OrderLog) =>
+                        if !matches!(
+                            self,
+                            Record::Outbox | Record::OrderLog | Record::LinkEstimates
+                        ) =>
                     {
                         postcard::from_bytes(value).ok()
                     }

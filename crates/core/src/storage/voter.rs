@@ -16,10 +16,10 @@ pub struct MarkRecord {
     pub home: Option<u64>,
 }
 
-/// The value of [`Record::Recovery`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The value of [`Record::Recovery`]. The link estimates have a copy, which outlives a store that is put back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Recovery {
-    /// That of the proposal which made the disk sound.
+    /// The last in which the disk was not sound.
     pub run: Run,
     /// The command that the station held then.
     pub command: Option<Serial>,

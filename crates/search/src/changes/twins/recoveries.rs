@@ -58,6 +58,27 @@ fn a_change_that_has_waited_for_a_recovery_never_begins_and_the_next_one_does() 
     }
 }
 
+/// With no rover nothing has committed since the backup, so that would make every disk sound.
+#[test]
+fn nor_does_a_backup_that_is_put_back_after_the_loss_show_whether_a_rover_has_come() {
+    let [with, without] = [true, false].map(|stay| {
+        let mut world = World::new(&meshes::fenced(ROVERS.into(), 0, 1_000.0, 1), false);
+        world.play_period(|_| {});
+        let backups = Vec::from_iter(world.stations.iter().map(|it| it.host.store.clone()));
+        hand_over(&mut world, ROVERS, Change::Move, 3, true).unwrap();
+        ((0..ROVERS).filter(|_| !stay)).for_each(|id| world.stations[usize::from(id)].host.crash());
+        for stores in [vec![MemoryStore::default(); backups.len()], backups] {
+            for (station, store) in world.stations.iter_mut().zip(stores).skip(ROVERS.into()) {
+                station.host.store = store;
+                station.restart();
+            }
+            (0..4).for_each(|_| world.play_period(|_| {}));
+        }
+        world.tap
+    });
+    assert_eq!(difference(&with, &without), None);
+}
+
 #[test]
 fn a_theft_does_begin() {
     let world = play(Change::Theft(1), SIGNED, (1, PhaseKind::Delivery), true);
