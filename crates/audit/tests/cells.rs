@@ -219,6 +219,25 @@ fn every_flaw_in_the_rule_or_the_law_is_caught() {
     assert_eq!(played.verdict, Leak);
 }
 
+/// One rover speaks there for any crowd, so only a cell with none sounds different.
+#[test]
+fn so_is_one_in_the_few_rounds_of_the_blobs_or_the_hail_alone() {
+    for flaw in ["fixed-blobs", "no-blob-noise", "no-hail-noise"] {
+        let played = play(
+            &plain(),
+            (Stretches, &[Holes]),
+            &format!("control={flaw}"),
+            4 * FEW,
+        );
+        assert_eq!(played.verdict, Leak, "{flaw}");
+    }
+    assert_eq!(
+        play(&plain(), (Stretches, &[Holes]), "", MANY).verdict,
+        Pass,
+        "with no flaw"
+    );
+}
+
 #[test]
 fn pooled_runs_show_density_only_through_a_flaw() {
     let templates = plain();

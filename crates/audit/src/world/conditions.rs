@@ -54,7 +54,6 @@ pub(crate) enum Failing {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Secret {
     /// The ground's, as in a real fleet.
-    #[serde(alias = "fixed")]
     Shared,
     /// Its own, which leaves the rival only what the shape gives away.
     Fresh,

@@ -24,7 +24,6 @@ pub(crate) enum Control {
     /// So they do, and a listener that is down invites rovers, with nobody to call for it.
     DeadListener,
     /// Invitations go half as far again as the rule allows.
-    #[serde(alias = "wide-fixes")]
     WideInvitation,
     /// Rovers are heard a fifth less far than the rule expects.
     TooQuiet,
@@ -34,6 +33,12 @@ pub(crate) enum Control {
     FixedCalls,
     /// A rover sends its frames, and no noise.
     NoNoise,
+    /// A listener's calls are fixed in the blobs alone.
+    FixedBlobs,
+    /// A rover sends no noise in the blobs alone.
+    NoBlobNoise,
+    /// Or in the hail alone.
+    NoHailNoise,
     /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
     StaleRelay,
     /// A shared probability for each slot gives every post one rate, with several speakers.

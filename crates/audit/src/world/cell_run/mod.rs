@@ -259,7 +259,12 @@ impl<'a> CellRun<'a> {
                 }
             }
             let full = (self.subject.conditions.control).map_or(FULL_RANGE, Control::rover_range);
-            let has_noise = !self.has(Control::NoNoise);
+            let has_noise = match self.subject.conditions.control {
+                Some(Control::NoNoise) => false,
+                Some(Control::NoBlobNoise) => block.stage != Stage::Blobs,
+                Some(Control::NoHailNoise) => !cells.timetable.is_hail(block),
+                _ => true,
+            };
             for crowd in &mut crowds {
                 for (id, plan) in crowd.plans(block, &fixed.draws) {
                     let range = |(), is_frame| full * u16::from(is_frame || has_noise);
@@ -346,7 +351,8 @@ impl<'a> CellRun<'a> {
                     false => Act::Sleep,
                 },
                 (Control::DeadListener, Some(listener)) if is_down(listener) => Act::Sleep,
-                (Control::FixedCalls, Some(listener)) => {
+                (Control::FixedBlobs, _) if block.stage != Stage::Blobs => continue,
+                (Control::FixedCalls | Control::FixedBlobs, Some(listener)) => {
                     call_if(listener == index && round % 2 == 0)
                 }
                 (Control::SharedLevel, Some(listener)) => {
