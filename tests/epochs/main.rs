@@ -4,6 +4,7 @@ mod advice;
 mod breaks;
 #[path = "../common/mod.rs"]
 mod common;
+mod drawn_twins;
 mod erasure;
 mod fence;
 mod field;
