@@ -298,6 +298,17 @@ mod tests {
         pool.contains(&top.key_in(EPOCHS + 1).0)
     }
 
+    /// Two copies of the operator's folder of release 0.15.0 gave one leaf twice, with no salt.
+    #[test]
+    #[should_panic(expected = "the loser reads it")]
+    fn known_issue_a_void_folder_of_an_earlier_release_opens_nothing() {
+        let tree = KeyTree::new(&[1; 32]);
+        let [winner, loser] = [(); 2].map(|()| tree.path_keys(5, &[], 1));
+        let broadcast = tree.encrypt(1, [tree.subtree(LEAVES | 5)], MESSAGE);
+        assert!(winner.decrypt(&broadcast).is_some());
+        assert!(loser.decrypt(&broadcast).is_none(), "the loser reads it");
+    }
+
     #[test]
     fn readers_follow_whatever_they_miss_and_all_the_others_together_learn_no_key() {
         for seed in 0..12 {

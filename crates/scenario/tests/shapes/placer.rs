@@ -312,3 +312,11 @@ fn the_ends_of_a_long_floor_have_two_listeners_and_stay_hidden_however_a_crew_la
         }
     }
 }
+
+/// The limit is that for ordinary posts.
+#[test]
+#[should_panic(expected = "times in 300 runs")]
+fn known_issue_lost_power_bares_no_rover_to_posts_that_hear_a_fifth_less_far() {
+    let times = winding().exposure(&WINDING.fence, 0.8).bared;
+    assert!(times < 0.1, "they are bared {times} times in 300 runs");
+}
