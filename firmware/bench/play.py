@@ -242,6 +242,12 @@ def backlog(survey: Survey) -> None:
     survey.acks += [(survey.own, 3, it["first_run"]) for _, it in taken]
 
 
+def long_line(survey: Survey) -> None:
+    """A line is as long as one with a UUID for its key, and a date."""
+    told = survey.board.ask(f"add 4 {'k' * 110}")
+    survey.acks.append((survey.own, 4, told["first_run"]))
+
+
 def no_time(survey: Survey) -> None:
     """It is asked for its latest commit after a restart, before the receiver has a fix."""
     board, run = survey.board, max(survey.committed)
@@ -349,6 +355,7 @@ MISHAPS = {
     it.__name__: it
     for it in (
         backlog,
+        long_line,
         no_time,
         wrong_time,
         wrong_first_time,

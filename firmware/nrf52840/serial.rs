@@ -14,7 +14,8 @@ use nrf_pac::uart::vals::{Baudrate, Enable};
 
 use crate::clock;
 
-const LONGEST_LINE: usize = 80;
+/// It fits `add` with a key of 64 bytes and the longest date.
+const LONGEST_LINE: usize = 160;
 
 /// Any more are refused, each in its turn.
 const MOST_LINES: usize = 32;
