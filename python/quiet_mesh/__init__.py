@@ -175,6 +175,9 @@ class Station(Sender):
 
     def call(self, target: str, body: Json | None = None) -> Json:
         """One request of the HTTP API, sent once. With a body it is a POST."""
+        return self._request("GET" if body is None else "POST", target, body)
+
+    def _request(self, method: str, target: str, body: Json | None = None) -> Json:
         with closing(http.client.HTTPConnection("station")) as connection:
             connection.sock = socket.socket(socket.AF_UNIX)
             connection.sock.settimeout(2 + min(self.timeout, 60))
@@ -190,7 +193,7 @@ class Station(Sender):
             text = None if body is None else json.dumps(body)
             # A station refuses a body that is too long before it has all of it.
             with suppress(BrokenPipeError):
-                connection.request("POST" if text else "GET", target, text)
+                connection.request(method, target, text)
             response = connection.getresponse()
             answer: Json = json.load(response)
         if response.status != 200:
@@ -391,7 +394,11 @@ class Station(Sender):
         if noted and (is_withdrawn or not body.get("urgent")):
             body.setdefault("given", noted["given"])
             body.setdefault("place", noted.get("place"))
-        if is_withdrawn and self.call(f"/v1/orders/{line['id']}")["status"] == "no-record":
+        held = self.call(f"/v1/orders/{line['id']}") if is_withdrawn else {}
+        # An image of the disk may have the order, and not its withdrawal.
+        if held.get("status") in ("waiting", "carried") and held.get("given") == body.get("given"):
+            self._request("DELETE", f"/v1/orders/{line['id']}")
+        if held.get("status") == "no-record":
             if not noted:
                 message = "an order with this key was withdrawn, and its text is not known"
                 raise Refused(

@@ -92,9 +92,11 @@ class Camp:
             if it.name not in kept:
                 it.unlink()
 
-    def run(self, line: str, program: str = PROGRAM, code: int | None = 0) -> str:
+    def run(
+        self, line: str, program: str = PROGRAM, code: int | None = 0, timeout: int = 150
+    ) -> str:
         command = [program, *line.split()]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=150, check=False)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, check=False)
         assert code in (done.returncode, None), done.stderr
         return (done.stderr if code else done.stdout).removesuffix("\n")
 
@@ -149,7 +151,7 @@ class Camp:
     def play(self, runs: int = 1, station: int = 1) -> Any:
         """Returns the last one's result."""
         self.last_run += runs
-        self.run(f"steer air hold {self.last_run} --wait")
+        self.run(f"steer air hold {self.last_run} --wait", timeout=150 + 30 * runs)
         return json.loads(self.report(self.last_run, station)).get("result")
 
     def report(self, run: int, station: int = 0) -> str:

@@ -295,6 +295,28 @@ def test_the_advice_for_a_correction_that_waited_for_a_spare_has_it_counted(camp
     assert camp.play()["sum"] == 95
 
 
+@pytest.mark.parametrize("way", ["python", "command"])
+def test_an_order_that_an_image_still_offers_is_withdrawn_again(camp: Camp, way: str) -> None:
+    camp.play()
+    order = f"order {ROVER} ford --to 2 --key k --json"
+    camp.run(order)
+    camp.kill("0")
+    shutil.copytree(ROVER, "image", ignore=shutil.ignore_patterns("*.sock"))
+    camp.stations(0)
+    camp.run(f"order {ROVER} --withdraw --key k")
+    camp.kill("0")
+    # Each file keeps its place, as in an image of the whole device.
+    shutil.copytree("image", ROVER, dirs_exist_ok=True)
+    camp.stations(0)
+    if way == "python":
+        with pytest.raises(TimeoutError):
+            Station(ROVER, timeout=0).order("ford", to=2, key="k")
+    else:
+        camp.run(order, code=None)
+    camp.play(4)
+    assert "ford" not in camp.run("inbox fleet/station-2")
+
+
 def test_a_withdrawal_speaks_only_for_its_own_text(camp: Camp) -> None:
     station = Station(ROVER, 0)
     for key in ("a", "b"):

@@ -136,10 +136,13 @@ impl Client {
             .and_then(|it| it.place);
         order.place = order.place.or(noted_place);
         let may_be_known = order.given.is_some() || lines.iter().any(|it| it.text.is_none());
-        if may_be_known
-            && is_withdrawn
-            && self.wait_for_order(id, Duration::ZERO)?.status == OrderStatus::NoRecord
-        {
+        let held = (may_be_known && is_withdrawn).then(|| self.wait_for_order(id, Duration::ZERO));
+        let held = held.transpose()?;
+        // An image of the disk may have the order, and not its withdrawal.
+        if (held.as_ref()).is_some_and(|it| it.status.is_offered() && it.given == order.given) {
+            return self.withdraw(id);
+        }
+        if held.is_some_and(|it| it.status == OrderStatus::NoRecord) {
             return match order.given {
                 Some(_) => self.order(&NewOrder {
                     withdrawn: true,

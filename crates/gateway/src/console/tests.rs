@@ -57,7 +57,7 @@ impl Camp {
     /// The console so many seconds after the station answered, which was just after the `last_run`.
     fn console(&mut self, last_run: u64, season: u32, seconds: i64) -> Console {
         let status = json!({
-            "station": 0, "role": "rover", "epoch": season, "season": season, "algorithm": "census", "rovers": 6, "quorum": 2,
+            "version": "", "fleet": "", "station": 0, "role": "rover", "epoch": season, "season": season, "algorithm": "census", "rovers": 6, "quorum": 2,
             "slots_per_run": 9, "radio": "attached", "clock": {"run": last_run, "slot": 9}, "last_run": last_run, "recovering": false,
             "disk_failing": false, "input": [], "progress": quiet_mesh_client::RunProgress::default(), "alarms": [],
         });
