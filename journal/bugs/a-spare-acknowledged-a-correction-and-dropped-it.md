@@ -6,7 +6,9 @@
 
 **Cause.** A log that knows of a loss puts off additions with no date. Corrections were thought to wait for any recovery. But an empty log is of season 0, so it takes any later one for new, and in a new season it takes a correction that its own additions cover.
 
-**Fix.** It puts corrections off too, unless the recovery waits for one to end an overflow.
+**Fix.** A log that knows of a loss judges no correction before it has recovered, unless one must end an overflow.
+
+We first put off only those with no date. A play of mixed inputs then had a spare refuse a dated one for good, before its first commit, while the old hardware came back and counted it. That path is the same, by reading. The play was not repeated.
 
 **Cost.** Such a correction waits for one commit.
 

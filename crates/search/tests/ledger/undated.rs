@@ -63,10 +63,12 @@ fn a_log_that_knows_of_its_loss_acknowledges_no_correction_that_it_may_have_to_d
     fleet.wipe(Lost);
     fleet.add(30);
     let correction = by(-5).key("fix");
-    assert_eq!(
-        fleet.offer_as_it_is(correction.clone()),
-        Err(Refusal::AwaitsRow)
-    );
+    for input in [
+        correction.clone(),
+        correction.clone().with_new_key(fleet.0[X].node.resend()),
+    ] {
+        assert_eq!(fleet.offer_as_it_is(input), Err(Refusal::Busy));
+    }
     assert_eq!(fleet.play(2), 70);
     fleet.offer(correction).unwrap();
     assert_eq!(fleet.play(1), 65);

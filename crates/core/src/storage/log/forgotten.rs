@@ -130,12 +130,8 @@ impl Keeper {
         change: Change,
     ) -> Result<(), Refusal> {
         let log = &self.log;
-        // Nothing but a correction ends an overflow, and so the recovery.
-        let may_be_in_tally = change
-            .amount()
-            .is_some_and(|it| it > 0 || it < 0 && !self.is_overflowing);
         let lapse = (log.loss.as_ref())
-            .filter(|it| lost.is_some() || !it.is_listed() && may_be_in_tally)
+            .filter(|it| lost.is_some() || !it.is_listed() && matches!(change, Change::Add(1..)))
             .and_then(|_| self.lapse(None, false));
         let is_in_row = |run| log.is_within_watermark(since.not_before(Some(run)));
         let is_forgotten = log.may_have_forgotten(since, field, change);

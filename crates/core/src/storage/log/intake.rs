@@ -304,9 +304,11 @@ impl Keeper {
         let first_season = dropped.and_then(|it| it.season);
         let is_closed = matches!(change, Change::Subtract(_))
             && first_season.is_some_and(|it| it < self.log.season);
+        // To a log that is empty or old, a season may only seem new. It judges no correction before it has recovered.
+        let new_season = ahead.filter(|_| self.log.loss.is_none());
         let usable = match is_closed {
             true => Err(Refusal::SeasonClosed),
-            false => self.check_use(screened, (field, given), (dropped, ahead), run),
+            false => self.check_use(screened, (field, given), (dropped, new_season), run),
         };
         // A correction that a row may have must not be told that it comes too late.
         let is_verdict = matches!(
