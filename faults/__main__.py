@@ -6,7 +6,6 @@ import os
 import random
 import sys
 from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser, Namespace
-from collections.abc import Collection
 from pathlib import Path
 
 from . import air, host, log, nodes
@@ -102,7 +101,6 @@ def arguments() -> Namespace:
     season.add_argument("--courier", default="target/debug/examples/courier", help="in Rust")
     season.add_argument("--min-progress", type=float, default=100, help="percent of what is owed")
     season.add_argument("--spare", nargs="*", default=[], help="kinds or targets of faults")
-    season.add_argument("--known", nargs="*", default=[], help="rules that a known issue breaks")
     command("season", "play a season from the broker to the result", season).add_argument(
         "seed", type=int
     )
@@ -137,13 +135,12 @@ async def collect(history: Path, program: str) -> None:
     log.write(history / "reports.jsonl", reports)
 
 
-def print_verdict(verdict: Verdict, known: Collection[str] = ()) -> bool:
+def print_verdict(verdict: Verdict) -> bool:
     print(json.dumps(verdict.figures))
     for rule, breaches in verdict.breaches.items():
         print(f"BREACH of {rule}, {len(breaches)} times", *breaches[:5], sep="\n  ")
-    has_failed = any(it not in known for it in verdict.breaches)
-    print("FAILED" if has_failed else "only known issues" if verdict.breaches else "passed")
-    return not has_failed
+    print("FAILED" if verdict.breaches else "passed")
+    return not verdict.breaches
 
 
 def main(args: Namespace) -> bool:
@@ -177,7 +174,7 @@ def main(args: Namespace) -> bool:
 
             args.out = args.out.absolute()
             asyncio.run(play(args))
-            return print_verdict(judge(SeasonRecord.read(args.out)), args.known)
+            return print_verdict(judge(SeasonRecord.read(args.out)))
         case "seasons":
             return play_seasons(args)
         case "judge-season":

@@ -320,7 +320,7 @@ class Forger:
                 ]
                 if len(owed_in(presence, run)) > quorum_of(len(record.roster(decided))) + 1:
                     away = self.fault("kill", rover, decided, 1)
-                    yield "a rover that a missed change keeps out", "rejoins", missed + away
+                    yield "a rover that a missed change keeps out", "progress", missed + away
 
     def of_readings(self) -> Iterator[Falsification]:
         record, last = self.record, max(self.record.rows)

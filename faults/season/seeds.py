@@ -13,7 +13,7 @@ def play_seasons(args: Namespace) -> bool:
         out = args.out / str(seed)
         words = [sys.executable, "-m", "faults", "season", seed, "--out", out, "--runs", args.runs]
         words += ["--program", args.program, "--courier", args.courier, "--spare", *args.spare]
-        words += ["--min-progress", args.min_progress, "--known", *args.known]
+        words += ["--min-progress", args.min_progress]
         done = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
         print(f"seed {seed}: {done.stdout}{done.stderr}", end="", flush=True)
         if done.returncode == 0:

@@ -140,6 +140,10 @@ def may_refuse(presence: Presence, refusal: Line) -> bool:
         )
         if is_held or was_hindered(record, refusal["via"], refusal["since"] - 1, at):
             return True
+    if "that station is to be shut out" in errors:
+        own = (it for it in record.of_type["changing"] if it["station"] == id_of(refusal["via"]))
+        begun = {it["change"] for it in record.changes if it["began"] <= at}
+        return any(it["t"] < refusal["t"] and it["change"] not in begun for it in own)
     if "no run can commit this until" in errors:
         last = max(it for it in record.decisions if it + 1 <= at)
         return refusal["kind"] in ("replace", "retire") and bool(record.decisions[last].excluded)

@@ -70,8 +70,9 @@ class Presence:
 
     def served_by_rovers(self, run: int, side: set[str]) -> set[str]:
         record = self.record
-        sound = {it for it in side if not self.is_recovering(it, run)}
-        sound -= {it for it in sound if self.is_rejoining(it, run) or self.is_named(it, run)}
+        sound = {
+            it for it in side if not self.is_recovering(it, run) and not self.is_named(it, run)
+        }
         # New voters take over in two commits.
         recent = [it for it in record.commits if it < run][-3:]
         rosters = [set(record.roster(it).values()) for it in (*recent, run)]
@@ -119,10 +120,7 @@ class Presence:
         """Whether it must have, in a run between those."""
         runs = (it for it in self.record.epochs if since <= it < before)
         if machine not in self.record.relays:
-            there = (
-                it for it in runs if self.has_committed(machine, it) or machine in self.served(it)
-            )
-            return any(not self.is_rejoining(machine, it) for it in there)
+            return any(self.has_committed(machine, it) or machine in self.served(it) for it in runs)
         cuts = [it for it in self.record.faults if it["target"] == "fleet"]
         return any(
             not self.faults_in(machine, it)
@@ -148,25 +146,6 @@ class Presence:
         is_spare = epoch_of(rover) > 0 and not any(rover in it for it in added)
         is_new = is_spare and not self.has_seen_commit(rover, 0, run)
         return is_new or self.has_lost(rover, run, STORE_LOSSES)
-
-    @remembered
-    def is_rejoining(self, rover: str, run: int) -> bool:
-        """With no fence, whether this is its first whole run since it missed the commit of the epoch."""
-        record, epoch = self.record, self.record.epoch_in(run)
-        is_counted = self.has_committed(rover, run) and id_of(rover) in record.members.get(run, ())
-        if record.relays or not epoch or is_counted:
-            return False
-        decided = max(it for it, its in record.epochs.items() if its < epoch)
-        images = (
-            it["until"] for it in self.faults[rover] if it["kind"] == "image" and it["at"] <= run
-        )
-        runs = (
-            it for it in range(math.ceil(max([decided, *images])), run) if not record.rests_in(it)
-        )
-        return not any(
-            rover in record.commits.get(it, ()) or (it > decided and rover in self.served(it))
-            for it in runs
-        )
 
     def is_named(self, machine: str, run: int) -> bool:
         """Whether a proposal may name its theft by then."""

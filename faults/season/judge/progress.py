@@ -21,10 +21,6 @@ def judge_progress(record: Record, presence: Presence, verdict: Verdict) -> None
     verdict.require(share >= LEAST_OWED, "tested", None, runs[-1], "too few runs were owed")
     missed = []
     for run, machine in owed:
-        is_rejoining = presence.is_rejoining(machine, run)
-        verdict.require(not is_rejoining, "rejoins", id_of(machine), run, "had missed a change")
-        if is_rejoining:
-            continue
         if machine not in record.commits.get(run, ()):
             missed.append((id_of(machine), run, "did not commit"))
         elif id_of(machine) not in record.members.get(run, ()) and has_place(
