@@ -173,11 +173,11 @@ fn record(history: &History, gateway: &Gateway) -> Result<()> {
     history.write_from(|| {
         let mut first = rows.iter().map(|it| it.run).min();
         rows.iter().try_for_each(|it| history.add_rows(it))?;
-        while let reports @ [.., last] = &archive::read(store, next, BATCH.min(end - next))?[..] {
+        while let reports @ [_, ..] = &archive::read(store, next, BATCH.min(end - next))?[..] {
             reports.iter().try_for_each(|it| history.add_report(it))?;
             first = reports.iter().map(|it| it.run).chain(first).min();
             next += reports.len();
-            history.set_note(CURSOR, &archive::cursor(next, last))?;
+            history.set_note(CURSOR, &archive::cursor(store, next)?)?;
         }
         Ok(first.unwrap_or(0))
     })?;

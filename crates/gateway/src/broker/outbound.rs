@@ -177,9 +177,9 @@ impl Session<'_> {
     /// Returns whether there may be more.
     pub(super) fn publish_runs(&mut self) -> Result<bool> {
         let reports = archive::read(&self.gateway.store, self.next_run, BATCH)?;
-        let Some(last) = reports.last() else {
+        if reports.is_empty() {
             return Ok(false);
-        };
+        }
         // What is sent after these reports must not be dated before them.
         self.gateway.ask_the_time()?;
         self.publish_date()?;
@@ -215,7 +215,7 @@ impl Session<'_> {
             self.said.remove(&self.topic("cursor"));
             self.say(
                 self.topic("cursor"),
-                json!(archive::cursor(self.next_run, last)),
+                json!(archive::cursor(&self.gateway.store, self.next_run)?),
             )?;
         }
         topics.iter().for_each(|it| self.link.wire.unsubscribe(it));
