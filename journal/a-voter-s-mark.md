@@ -45,11 +45,11 @@ At first `bind` asked nothing if neither the folder nor the machine had changed.
 
 A later test noted that a bare `bind` in a script exits 0 and costs the vote until the next commit. We kept that. A failing exit would stop the scripts that bind after a restore, for which no vote is the right answer, and the command says what it has done and how to mend it.
 
-A script that binds at every start still stopped the fleet until every rover was on. So a clean stop now notes the boot, and the mark's inode and change time, which no program can set. With no answer, a folder that matches all three on its own machine stays as it is.
-A backup that is unpacked in place does not match. A file system that is rolled back within one boot does, and needs `--restored`, as the manual asks for any backup. We had first turned the note down for that reason.
-Test: `a_needless_bind_costs_no_vote_…`.
+A script that binds at every start still stopped the fleet until every rover was on. So we built an exception: a clean stop noted the boot, and the mark's inode and change time, and a folder that matched all three kept its vote with no answer ("Keep a voter's mark through a first start and a needless bind").
+An independent test undid runs by it within ten minutes. The relays had gone on from copies, their originals had not been erased, and a quorum went back to those. The note proved that a folder was untouched, and not that its station had not voted since. A file system that is rolled back passed it too.
+A stall with a named cure is the smaller harm, so the exception is gone. Test: `a_folder_that_was_left_behind_…`.
 
-A quorum that is copied to new folders, and bound with no answer, still waits. Those bytes are a backup's too.
+An original that is started again with no `bind` at all is still trusted. It is among the disks that are put back unnoticed.
 
 ## Forcing
 

@@ -97,26 +97,18 @@ fn a_copied_folder_keeps_its_vote_only_if_the_operator_says_that_it_was_moved() 
     assert_eq!(answers, [false, false, true, false, false, false]);
 }
 
+/// It is as the station left it, which shows nothing of votes from a copy.
 #[test]
-fn a_needless_bind_costs_no_vote_but_a_backup_that_is_unpacked_in_place_has_none() {
+fn a_folder_that_was_left_behind_has_no_vote_after_a_bind_with_no_answer() {
     let dir = &Scratch::new();
     let mut processes = start_fleet_as(test_build, dir, "");
     play_through(dir, 0);
     drop(processes.remove(3));
     processes.remove(0).stop();
-    let mut runs = 1..;
-    let mut commits_after_bind = || {
-        let said = common::printed(dir, "bind fleet/station-0");
-        let station = Process::station(dir, 0);
-        let has_committed = play_through(dir, runs.next().unwrap())["status"] == "committed";
-        assert_eq!(said.contains("keeps its vote"), has_committed, "{said}");
-        station.stop();
-        has_committed
-    };
-    dir.copy("fleet/station-0", "backup");
-    assert!(commits_after_bind());
-    dir.copy("backup/.", "fleet/station-0");
-    assert_eq!([commits_after_bind(), commits_after_bind()], [false; 2]);
+    let said = common::printed(dir, "bind fleet/station-0");
+    assert!(!said.contains("keeps its vote"), "{said}");
+    let _station = Process::station(dir, 0);
+    assert_eq!(play_through(dir, 1)["status"], "aborted");
 }
 
 #[test]

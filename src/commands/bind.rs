@@ -14,8 +14,7 @@ use super::terminal::print;
 #[command(
     after_help = "First stop the station wherever else it may run, and erase its folder there. If that \
                   machine is out of reach, use `fleet replace`, which shuts it out.\n\n\
-                  With neither option it asks. If nobody answers, the folder is trusted no more than a backup, \
-                  unless it is untouched since the station was stopped on this machine."
+                  With neither option it asks. If nobody answers, the folder is trusted no more than a backup."
 )]
 pub struct Bind {
     /// The station's folder

@@ -168,8 +168,7 @@ pub enum Arrival {
 /// Binds the stopped station in `folder` to this machine. The caller vouches that it will run on no other.
 ///
 /// Unless the `arrival` is given, it must `ask`, since a backup can be put back in place. With no answer the
-/// station does without its mark, but a later call can still say that it was moved. The exception is a folder that is
-/// provably as the station left it on this machine, which needs no binding and stays as it is. Returns whether it has its mark.
+/// station does without its mark, but a later call can still say that it was moved. Returns whether it has its mark.
 pub fn bind_to_this_machine(
     folder: &Folder,
     catalog: &Catalog,
@@ -191,9 +190,6 @@ pub fn bind_to_this_machine(
         None => ask()?,
         given => given,
     };
-    if arrival.is_none() && machine.likeness(&last.machine) == Likeness::Same && mark.is_as_left() {
-        return Ok(marked_home == Some(last.home(folder)?) && !last.is_in_doubt());
-    }
     // A folder that has had neither a mark nor a binding is to get its first mark for this home.
     let first_home = || logged_home(folder, &identity).unwrap_or(birth);
     let marked_home = marked_home.or_else(|| (!mark.is_lost()).then(first_home));

@@ -8,7 +8,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use quiet_mesh_core::layout::MarkRecord;
@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::DiskStore;
 use crate::fleet::Identity;
-use crate::folder::{Folder, create_private_file, remove_if_present, replace_file};
-use crate::machine::boot_in;
+use crate::folder::{Folder, remove_if_present, replace_file};
 
 /// Each copy of a slot has a page of the disk to itself. The slots take the pages in turn.
 const PAGE_LEN: usize = 4096;
@@ -176,31 +175,6 @@ impl MarkFile {
         self.note_first()
     }
 
-    /// Notes which file this is, as the station stops. The note is a hint, and is never synced.
-    pub fn note_stop(&self) -> io::Result<()> {
-        let note = stop_note_path(&self.folder);
-        remove_if_present(&note)?;
-        (self.stamp()).map_or(Ok(()), |it| {
-            create_private_file(&note, it.as_bytes()).map(drop)
-        })
-    }
-
-    /// Whether nothing has written, replaced or copied the file since the station stopped, nor has the machine booted.
-    pub fn is_as_left(&self) -> bool {
-        let noted = fs::read_to_string(stop_note_path(&self.folder));
-        noted.is_ok_and(|it| Some(it) == self.stamp())
-    }
-
-    /// No program can set a file's change time, so a backup that is put back in place has another.
-    fn stamp(&self) -> Option<String> {
-        let (it, boot) = (
-            fs::metadata(path(&self.folder)).ok()?,
-            boot_in("/".as_ref())?,
-        );
-        let file = (it.dev(), it.ino(), it.ctime(), it.ctime_nsec());
-        Some(format!("{boot} {file:?}\n"))
-    }
-
     /// Leaves the station with no mark until its next vote.
     pub fn erase(mut self) -> io::Result<()> {
         remove_if_present(&path(&self.folder))?;
@@ -231,10 +205,6 @@ fn stored_mark(store: &DiskStore) -> Option<MarkRecord> {
 
 fn path(folder: &Folder) -> PathBuf {
     folder.identity().join("mark")
-}
-
-fn stop_note_path(folder: &Folder) -> PathBuf {
-    folder.last_run().with_file_name("mark-at-stop")
 }
 
 fn note_path(folder: &Folder) -> PathBuf {

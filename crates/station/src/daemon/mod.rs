@@ -315,7 +315,6 @@ impl Daemon {
                 drop(stop_on_leaving);
                 let air = air.join().map_err(|_| anyhow!(PANICKED))?;
                 disk.lock().map_err(|_| anyhow!(PANICKED))?.close(shared);
-                drop(files.lock().map(|it| it.1.note_stop()));
                 helpers.iter().collect::<Result<(), _>>()?;
                 air
             })
