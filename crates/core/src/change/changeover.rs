@@ -421,7 +421,7 @@ impl Changeover {
         let recovery = node.last_recovery().filter(|_| is_open && !epoch.is_theft);
         recovery.is_some_and(|it| {
             it.command == Some(epoch.serial)
-                || (signed_by()..=self.open_run(node)).contains(&it.run)
+                || (signed_by()..=self.open_run(node) + self.fleet.rest()).contains(&it.run)
         })
     }
 

@@ -80,9 +80,11 @@ impl Node {
         self.account.voter.recovery.filter(|_| !IS_SMALL)
     }
 
-    /// Notes whether a fixed station ends a run without what it has voted for. A backup may yet make it sound.
+    /// Notes whether a fixed station ends a run without what it has voted for, and so begins the next without. A
+    /// backup may yet make it sound.
     pub(super) fn note_unsound_disk(&mut self) {
-        let (run, command) = (self.keys.run(), self.command.map(|it| it.serial));
+        let run = self.keys.run() + self.fleet.rest();
+        let command = self.command.map(|it| it.serial);
         if matches!(self.voters_disk(), Some(Disk::Behind { .. })) {
             self.account.voter.recovery = Some(Recovery { run, command });
         }

@@ -141,7 +141,7 @@ fn difference(a: &[Sound], b: &[Sound]) -> Option<[Option<Sound>; 2]> {
 
 #[test]
 fn twins_sound_alike_through_any_faults_and_commands() {
-    let seeds = std::env::var("TWINS").unwrap_or("0..12".into());
+    let seeds = std::env::var("TWINS").unwrap_or("0..24".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
     let (mut coverage, mut leaks) = (Coverage::new(), Vec::new());
