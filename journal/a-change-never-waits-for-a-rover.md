@@ -30,7 +30,7 @@ The next 90 histories had a loss just after the proposal that names the change h
 
 Seed 305 lost every store, and later put an old backup back. Where no rover had come, nothing had committed since that backup, so it made the disks sound with no recovery on record, and the change began. Its twin had recovered, and the backup put it behind again.
 
-So a voter also records each run that it ends with a disk that is behind. That goes with its link estimates, of which a copy outlives the store.
+So a voter also records each run that it is about to begin with a disk that is behind. Our first try recorded the run that had ended, which was one too early for that seed. The record goes with its link estimates, of which a copy outlives the store.
 
 ## Cost
 
@@ -42,6 +42,7 @@ A change that is under way when the stores are lost lapses, 18 runs after it was
 |---|---|
 | The stores are lost between the vote for a change and word of its commit | The survivors see the same whether or not one relay heard the commit, changed over and erased its old keys. So they must begin it, and cannot before a rover has come |
 | The change is signed during the run that recovers the stores | To the operator the last run has committed. An announcement that named that run would close it, but this release can add no field to one |
+| A change is put off to a later run, and the recovery ends before the change has reached the voters | They have no other sign of when it was signed. The same field would close it |
 | A relay's theft | It must not lapse. Its thief sees whether each run commits anyway |
 | The operator gives a change after a recovery | A fleet that no rover has recovered cannot change at all. Posts learn only that some rover was on at some time before |
 

@@ -6,7 +6,7 @@ The audit's page still had scores from 0.13.0 and 0.15.0. Each was played again 
 |---|---|---|
 | `default`, `power`, `strays`, `deaf-95`, `places` | 5, 10, 10, 3, 2 | [83500, at 5fb5b15b](where-the-air-goes.md#the-hiding) |
 | `control`, `plain-power`, `rough`, `roughest`, `deaf-70`, `lone-deaf` | 1 each | `SEED=84500` |
-| `loans` | 3 | The same |
+| `loans`; `places` again; `thief` | 3; 2; 200 thefts | The same |
 | `deaf-80` | 3 | `--seed 84100` |
 | `deaf-power` and `deaf-crashes`, with 250 runs and not 500; `deaf-margin` | 1 each | `--seed 84200` |
 
