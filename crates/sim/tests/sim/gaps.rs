@@ -230,6 +230,9 @@ fn a_flood_on_a_short_fence_costs_no_rover_that_has_entered() {
 #[test]
 fn rows_come_in_from_both_ends_of_a_detour() {
     assert_eq!(floods_that_cost_rovers(&canyon(300, 4_000.0, 1), 14, 2), []);
+    let mut scenario = generate::fenced_canyon(600, 8_000.0, 2);
+    generate::scatter(&mut scenario, 1, 2);
+    assert_eq!(floods_that_cost_rovers(&scenario, 10, 2), []);
 }
 
 #[test]
