@@ -10,4 +10,4 @@
 
 **Cost.** No air. While a visitor seeks older runs, half of its fresh results come one visit later. A run that aborted everywhere can take four such turns.
 
-**Left.** Whose turn it is stays in memory, so a rover that restarts for each visit is as before. Turns by the run's number were not built: a new start takes every run that aborted everywhere for a backlog, so they would often hold up the fresh results of any rover that restarts.
+**Left,** and [since mended](a-visitor-that-restarts-never-learned-older-results.md). Whose turn it is stays in memory, so a rover that restarts for each visit is as before. Turns by the run's number were not built: a new start takes every run that aborted everywhere for a backlog, so they would often hold up the fresh results of any rover that restarts.

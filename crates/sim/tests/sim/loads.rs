@@ -484,8 +484,7 @@ fn a_rover_that_comes_for_single_runs_learns_older_results() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks")]
-fn known_issue_so_does_one_that_restarts_for_each() {
+fn so_does_one_that_restarts_for_each() {
     visitor_learns_older_results(true);
 }
 

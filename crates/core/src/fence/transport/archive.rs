@@ -9,6 +9,7 @@ use core::ops::Range;
 
 use crate::fence::frames::Ask;
 use crate::snapshot::decision::PackedDecision;
+use crate::wire::mix::mix;
 use crate::{KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, RunCount};
 
 /// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
@@ -151,14 +152,31 @@ impl Archive {
         (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
     }
 
+    /// A start has forgotten its last turn. If the last run that it `was_in` was a visit of one run, it has left the
+    /// run before that unlearned only if the turn went to a backlog.
+    pub fn recall_turn(&mut self, was_in: impl Fn(&PackedDecision) -> bool) -> Option<()> {
+        (self.runs == 1).then_some(())?;
+        let (&last, decision) = self.decisions.last_key_value()?;
+        let before = last.checked_sub(1)?;
+        let is_visit = was_in(decision.as_ref()?) && !self.get(before).is_some_and(was_in);
+        self.last_turn = is_visit.then(|| (last, self.seeks(before)));
+        Some(())
+    }
+
     /// The latest run that it still sought when it last went out of reach. A rover that comes for single
     /// runs has a fresh stretch each time, so this goes first at every other return.
     fn backlog(&self) -> Option<Run> {
         let (left_at, was_backlog) = self.last_turn?;
         (!was_backlog && left_at + 1 < self.now?).then_some(())?;
-        let mut older = self.sought.range(..left_at);
-        let (&run, _) = older.rfind(|&(_, &in_vain)| in_vain < PATIENCE)?;
-        Some(run)
+        let older = self.sought.range(..left_at).rev();
+        let mut older = older.filter_map(|(&run, &in_vain)| (in_vain < PATIENCE).then_some(run));
+        if self.runs > 1 {
+            return older.next();
+        }
+        // A start does not know which it has asked for in vain.
+        let mut ends = older.filter(|it| !self.seeks(it + 1));
+        let lot = mix(self.now?, 0).checked_rem(ends.clone().count() as u64)?;
+        ends.nth(lot as usize)
     }
 
     /// A restart or a new epoch clears what it has asked for, and may come before its patience ends. So

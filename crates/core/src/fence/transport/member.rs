@@ -97,6 +97,10 @@ impl Member {
         self.urgent.1.clear();
         self.archive.epoch_from = self.fleet.link().start.run;
         self.archive.start_run(self.run);
+        self.archive.recall_turn(|it| {
+            let decision = it.clone().unpack(self.fleet.class().stations);
+            decision.is_some_and(|it| !it.excluded.contains(&self.id))
+        });
         Some(())
     }
 
@@ -162,10 +166,16 @@ impl Member {
     /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.
     pub fn answer(&mut self, ask: Option<Ask>, blob_buffer: &mut BlobBuffer) {
         if self.answered.is_empty() {
+            let ask = ask.filter(|it| it.count > 0 && !self.is_own(it));
             let runs = ask.map(|it| it.runs(self.run, &self.archive.numbering));
             self.asked.splice(..0, runs);
             self.offer_results(blob_buffer);
         }
+    }
+
+    /// It answers no such `ask`, or that would go ahead of the answers to its next.
+    fn is_own(&self, ask: &Ask) -> bool {
+        self.archive.ask().map(Ask::head) == Some(ask.head())
     }
 
     /// Those of the `runs` that it could answer, from the latest back.
@@ -230,9 +240,10 @@ impl Member {
 
     /// Takes the results that have arrived, and the `asks` that the acceptors have repeated.
     pub fn end_run(&mut self, blob_buffer: &BlobBuffer, asks: &[Ask]) -> Option<()> {
-        let own = self.archive.ask().map(Ask::head);
-        let repeated = asks.iter().filter(|it| Some(it.head()) == own);
-        let repeated = repeated.map(|it| it.stretches(self.run, &self.archive.numbering));
+        let (repeated, asks): (Vec<Ask>, Vec<_>) = asks.iter().partition(|it| self.is_own(it));
+        let repeated = repeated
+            .iter()
+            .map(|it| it.stretches(self.run, &self.archive.numbering));
         if let Some(stretches) = repeated.min_by_key(|it| span(it)) {
             let ((start, end), coming) = (span(&stretches), blob_buffer.first(Kind::Results));
             // It may have waited behind older ones.
