@@ -16,8 +16,9 @@ use crate::wire::mix::mix;
 /// A neighbour that has been silent for so many slots holds nobody up.
 const FRESH_SLOTS: usize = 24;
 
-/// With so many random sums beyond its pieces, all but one rover in 64 have a text whole.
-const SPARE_SUMS: usize = 6;
+/// With so many random sums beyond its pieces, all but one rover in 256 have a text whole. Rovers that stand together
+/// hear the same sums, and so lack it together.
+const SPARE_SUMS: usize = 8;
 
 /// What the acceptors tell the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
