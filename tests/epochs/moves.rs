@@ -97,6 +97,31 @@ fn every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates
     }
 }
 
+/// The relays that are down in the first run of a floor that has grown to `length_m`, with the new ones all up.
+fn down_in_the_first_run(length_m: u32) -> Value {
+    let mut fleet = on_a_floor(650.0, &[]);
+    let change = fleet.move_to(&format!("0,0\n{length_m},0"));
+    for id in change["changes"]["added"].as_array().unwrap() {
+        let id = id.as_u64().unwrap() as usize;
+        fleet.field_hardware(id, change["out"].as_str().unwrap());
+        fleet.start_station(id);
+    }
+    let next = fleet.count_all_through(1, &change);
+    fleet.result(0, next - 2)["relays_down"].take()
+}
+
+#[test]
+fn new_relays_in_reach_of_the_old_take_part_in_their_epoch_s_first_run() {
+    assert_eq!(down_in_the_first_run(1_500), json!([]));
+}
+
+#[test]
+#[should_panic(expected = "they have not heard")]
+fn known_issue_so_do_those_further_out() {
+    let down = down_in_the_first_run(5_000);
+    assert_eq!(down, json!([]), "they have not heard");
+}
+
 /// Moves to a floor from 2 to 2.6 km. Returns the relays that are left, after each has been seen to stay put.
 fn relays_after_a_whole_move(mut fleet: Fleet) -> Vec<quiet_mesh_scenario::Station> {
     let change = fleet.move_to("2000,0\n2600,0");

@@ -138,6 +138,19 @@ fn a_bare_quorum_in_full_camps_with_few_cells_commits_with_everyone() {
     }
 }
 
+#[test]
+#[should_panic(expected = "full camps")]
+fn known_issue_so_do_99_in_100_of_twenty_such_camps_on_lora() {
+    let mut scenario = canyon(800, 30_000.0, 1);
+    let radio = quiet_mesh_scenario::RadioProfile::named("sx1262-sf5");
+    scenario.class.radio = radio.unwrap().radio;
+    scenario.lay_fence().unwrap();
+    pitch_camps(&mut scenario, 40);
+    let mut sim = fleet(&scenario);
+    crate::roots::impair(&mut sim, &scenario, |_, _| 0.1);
+    (0..3).for_each(|_| crate::centre::counts(&mut sim, &scenario.rovers(), "full camps"));
+}
+
 /// It stays in a quarter of the contests. Without that it would have about a third of the frames.
 #[test]
 fn a_camp_with_two_cells_gives_way_to_one_that_has_only_one_of_them() {
