@@ -25,17 +25,17 @@ Two smaller causes have entries of their own: [a run that was read passed for un
 | Relays keep the old proposal, and deliver it over three to five runs | None | Not built. It needs a second saved proposal, and the old epoch's roster at a rover |
 | Send the old rows in the retry's idle spread | None in a calm run | Whether a run was read follows from the rovers, and posts hear a retry |
 | A rover says that its values are unchanged, and keeps its row | None | It tells a stolen relay, and fails when rovers add in every run |
-| Room for each row, as a fleet with a state has: 9 bytes a rover | About 8% more, by count | Not needed |
-| **The same with the rows packed under a bitmap: 6 bytes and a bit** | 5% more | Built |
+| Room for each row, as a fleet with a state has: 11 bytes a rover | About 7% more, by count | Not needed |
+| **The same with the rows packed under a bitmap: 8 bytes and a bit** | 5% more | Built |
 
 The room is no stated choice. A station works it out from the stated ones, and takes it if the run then fits half its period. So an epoch that 0.16.0 stored gets it too, and cannot outgrow its period.
-Salts may not use it, or they would hold it when it is needed. Claims may, so more of them are granted in one run. A fleet of up to 40 had enough to spare, and its timetable is as it was.
+Salts may not use it, or they would hold it when it is needed. Claims may, so more of them are granted in one run. A fleet of up to 30 had enough to spare, and its timetable is as it was.
 
 ## The cost
 
 | 800 rovers on 30 km | Before | After |
 |---|---|---|
-| A proposal | 7.8 kB | 12.5 kB |
+| A proposal | 12.3 kB | 18.6 kB |
 | Air | 1.19 s | 1.25 s |
 | Deadline | 5.6 s | 5.9 s |
 | Air on `sx1262-sf5`, on the denser fence | Under 74 s | 78.5 s |
