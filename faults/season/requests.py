@@ -26,7 +26,7 @@ COURIER = [sys.executable, "-P", str(Path(__file__).resolve().with_name("courier
 # The errors of a command that are no refusal.
 TRY_AGAIN = "safe to|cannot reach|did not answer|no station is running"
 REFUSALS = {
-    "shut-out": "shuts this station out|retired or replaced",
+    "shut-out": "shuts this station out|cannot join epoch|retired or replaced",
     "undated": "has lost keys|cannot note the key",
 }
 TOLD = ("fate", "run", "receipt", "given", "unconfirmed", "error", "message")
