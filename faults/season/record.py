@@ -139,7 +139,7 @@ class Record:
     @cached_property
     def changes(self) -> list[Line]:
         """Those that no other went ahead of, in order. `began` is the first commit that had each."""
-        told = sorted(self.of_type["changed"], key=lambda it: it["epoch"])
+        told = sorted(map(self.as_carried, self.of_type["changed"]), key=lambda it: it["epoch"])
         dropped = {it["of"] for it in self.of_type["dropped-change"]}
 
         def began(change: Line) -> float:
@@ -148,6 +148,20 @@ class Record:
 
         kept = (it for it in told if it["change"] not in dropped)
         return [it | {"began": began(it)} for it in kept]
+
+    def as_carried(self, change: Line) -> Line:
+        """Any change carries a theft that is listed, and a repeat of the theft may then name a later epoch."""
+        asked = next(
+            (it["t"] for it in self.of_type["changing"] if it["change"] == change["change"]), 0
+        )
+        dropped = {it["of"] for it in self.of_type["dropped-change"]}
+        for it in self.of_type["changed"] if change["kind"] == "stolen" else ():
+            is_earlier = (
+                asked < it["t"] and it["epoch"] < change["epoch"] and it["change"] not in dropped
+            )
+            if is_earlier and change["station"] in (it["ground"] or {}).get("retired", ()):
+                return change | {"epoch": it["epoch"], "first_run": it["first_run"], "ground": None}
+        return change
 
     @cached_property
     def void_hardware(self) -> set[str]:

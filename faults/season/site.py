@@ -37,7 +37,7 @@ def notes_of(station: int) -> Path:
 def ground_of(made: Path) -> Line:
     """The places in a folder that `provision` or `fleet` has made, by id."""
     retired = json.loads((made / "roster.json").read_text())["retired"]
-    ground: Line = {"rover": {}, "guard": {}, "listener": {}}
+    ground: Line = {"rover": {}, "guard": {}, "listener": {}, "retired": retired}
     for it in csv.DictReader((made / "scenario/stations.csv").read_text().splitlines()):
         if not it.get("fence") or int(it["id"]) not in retired:
             ground[it.get("fence") or "rover"][it["id"]] = float(it["x_m"]), float(it["y_m"])

@@ -68,6 +68,15 @@ def test_with_no_notes_submit_sends_a_key_only_to_a_log_that_has_all(
     assert camp.play()["sum"] == 15
 
 
+def test_submit_calls_no_wait_for_a_recovery_a_refusal(camp: Camp) -> None:
+    camp.play()
+    camp.wipe_rover_0()
+    camp.stations(0)
+    said = camp.run(f"submit {ROVER} --add 5 --key new --timeout 2", code=2)
+    assert "has lost its log" in said
+    assert "safe to offer again" in said
+
+
 def test_notes_that_were_begun_again_vouch_for_no_earlier_key(camp: Camp, notes: Path) -> None:
     def add(amount: int, key: str) -> None:
         with suppress(TimeoutError):

@@ -290,7 +290,8 @@ fn advise(error: anyhow::Error, standing: &str, delivery: &Delivery) -> anyhow::
     let options = options(delivery);
     match error.downcast_ref() {
         Some(Error::Refused(problem))
-            if let Some(date) = problem.resend.as_ref().and_then(|it| it.date.as_ref()) =>
+            if !problem.retry
+                && let Some(date) = problem.resend.as_ref().and_then(|it| it.date.as_ref()) =>
         {
             let key = key_option(delivery.key());
             anyhow!(
