@@ -173,6 +173,36 @@ fn a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it() {
 }
 
 #[test]
+fn a_lost_total_refuses_no_correction_of_another_tally() {
+    for (field, answer, sum) in [
+        ("other_tally", Ok(()), 70),
+        ("tally", Err(Refusal::Overtaken), 100),
+    ] {
+        let mut setup = clique(ROVERS.len());
+        let names = ["census", "mean:other_tally"].map(String::from);
+        let algorithm = quiet_mesh_core::Catalog::default().resolve(&names).unwrap();
+        let (mut class, roles) = (setup.fleet.class().clone(), setup.fleet.roles().to_vec());
+        class.fit(&*algorithm);
+        setup.fleet = quiet_mesh_core::Fleet::new(class, 0, roles, algorithm).unwrap();
+        let mut fleet = Fleet(Sim::new(&setup), None);
+        fleet.send_total(0, 100).unwrap();
+        fleet.play(1);
+        let field = field.into();
+        fleet
+            .offer(Input {
+                field,
+                ..total_of(0, 150, 0)
+            })
+            .unwrap();
+        let correction = by(-30).key("k").with_new_key(fleet.0[X].node.resend());
+        fleet.wipe(Lost);
+        fleet.play(1);
+        let resent = fleet.offer(correction).map(drop);
+        assert_eq!((resent, fleet.play(1)), (answer, sum));
+    }
+}
+
+#[test]
 fn a_lost_correction_is_not_taken_again_without_the_lost_total_that_it_corrects() {
     for (is_total_back, is_answered) in [(true, true), (false, true), (false, false)] {
         for mut fleet in [Fleet::with_a_total(), Fleet::new()] {

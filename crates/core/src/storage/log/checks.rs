@@ -2,7 +2,7 @@
 //! be neither too late for its season nor behind a later input that it would undo.
 
 use super::keeper::Keeper;
-use super::receipt::{digest_of_tally, name_of_total};
+use super::receipt::{bit_of_tally, digest_of_tally, name_of_total};
 use super::records::{Given, Logged};
 use super::{Log, Stamp};
 use crate::{Change, Input, Receipt, Refusal, Run, Screened};
@@ -84,14 +84,15 @@ impl Keeper {
         }
         let date = input.date.as_ref().filter(|it| it.number.is_none());
         let mut numbers = log.readings.iter().filter_map(|it| it.as_ref()?.number);
-        // A date names the waiting total of any tally. None is lost if this very start has given it.
+        // A date names the waiting total of one tally, and says which had any. None is lost if this very start has given it.
         let is_own = |date: &Receipt| {
             self.standing
                 .term()
                 .is_some_and(|it| it <= date.since().run)
         };
+        let is_meant = |tallies| tallies & bit_of_tally(&input.field) != 0;
         let total = date
-            .filter(|it| !is_own(it))
+            .filter(|it| !is_own(it) && it.clues.totalled.is_none_or(is_meant))
             .and_then(|it| it.clues.corrected);
         total.is_some_and(|total| {
             !log.gaps.is_empty() && !numbers.any(|it| name_of_total(it) == total)

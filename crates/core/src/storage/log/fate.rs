@@ -102,6 +102,7 @@ impl Keeper {
         receipt.epoch = receipt.epoch.max(Some(input.since.epoch));
         receipt.key = input.key.hash();
         receipt.clues.corrected = input.corrected.map(digest_of_tally);
+        receipt.clues.totalled = None;
         receipt.clues.body = Some(digest_of_body(&input.field, input.change));
         // If the clock is taken back, the log will date the input afresh. Nothing can do so for a receipt.
         let mut since = input.since;

@@ -37,6 +37,10 @@ const DATED_IN: core::ops::Range<u64> = 4_400_000_000..LEAPS.start;
 /// And then the digests of tallies that were corrected.
 const CORRECTED: core::ops::Range<u64> = 4_300_000_000..DATED_IN.start;
 
+/// And the sets of tallies whose totals were waiting. No term is this late either.
+const TOTALLED: core::ops::Range<u64> = CORRECTED.start - (1 << TALLY_BITS)..CORRECTED.start;
+const TALLY_BITS: u64 = 22;
+
 /// A receipt has at most twice so many marks of each kind, and so fits a request.
 const MARKS_KEPT: usize = 16;
 
@@ -88,6 +92,8 @@ pub(crate) struct Clues {
     /// With a number: the digest of the tally that it [corrected](super::records::Logged::corrected).
     /// In a date: the [name](name_of_total) of a total that no run had counted.
     pub corrected: Option<u64>,
+    /// In a date with that name: the [bits](bit_of_tally) of the tallies that had such a total. Earlier releases gave none.
+    pub totalled: Option<u64>,
     /// The season that its station was in, which the run does not show if that had missed an epoch.
     /// Dates and corrections have it.
     pub dated_in: Option<u32>,
@@ -285,7 +291,8 @@ impl Receipt {
         let dated_in = (self.clues.dated_in).map(|it| (DATED_IN.start + u64::from(it), true));
         let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
         let corrected = (self.clues.corrected).map(|it| (CORRECTED.start + it, true));
-        (parts.chain(dated_in).chain(corrected))
+        let totalled = (self.clues.totalled).map(|it| (TOTALLED.start + it, true));
+        (parts.chain(dated_in).chain(corrected).chain(totalled))
             .chain(self.marks.clone())
             .collect()
     }
@@ -301,6 +308,9 @@ impl Receipt {
                 (TAKER, term) => self.clues.taker = Some(term),
                 _ if CORRECTED.contains(&number) => {
                     self.clues.corrected = Some(number - CORRECTED.start)
+                }
+                _ if TOTALLED.contains(&number) => {
+                    self.clues.totalled = Some(number - TOTALLED.start)
                 }
                 _ if DATED_IN.contains(&number) => {
                     self.clues.dated_in = Some((number - DATED_IN.start) as u32)
@@ -337,6 +347,11 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
 
 pub(crate) fn digest_of_tally(tally: u32) -> u64 {
     u64::from(tally) % (CORRECTED.end - CORRECTED.start)
+}
+
+/// It goes by the name, since an epoch may move the field. Two that share one only doubt each other's totals.
+pub(crate) fn bit_of_tally(field: &str) -> u64 {
+    1 << (hash_key(field) % TALLY_BITS)
 }
 
 pub(crate) fn name_of_total(number: InputNumber) -> u64 {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Stamp;
 use super::keeper::Keeper;
 use super::key::hash_key;
-use super::receipt::{digest_of_number, name_of_total};
+use super::receipt::{bit_of_tally, digest_of_number, name_of_total};
 use super::records::Given;
 use crate::snapshot::count;
 use crate::{Change, FieldKind, Input, Receipt, Run};
@@ -35,10 +35,14 @@ impl Keeper {
         let mut date = Receipt::sent(Stamp { epoch, run });
         date.set_since(Stamp { epoch, run }, Some(next_run));
         date.clues.dated_in = Some(season);
-        let tallies = (self.log.fields.iter().zip(self.log.readings))
-            .filter_map(|(field, last)| last.filter(|_| field.kind == FieldKind::Tally));
-        let mut waiting = tallies.filter(|it| Some(it.run) > self.log.row.run);
-        date.clues.corrected = waiting.find_map(|it| it.number).map(name_of_total);
+        for (field, last) in self.log.fields.iter().zip(self.log.readings) {
+            let waiting =
+                last.filter(|it| field.kind == FieldKind::Tally && Some(it.run) > self.log.row.run);
+            if let Some(number) = waiting.and_then(|it| it.number) {
+                date.clues.corrected.get_or_insert(name_of_total(number));
+                *date.clues.totalled.get_or_insert(0) |= bit_of_tally(&field.name);
+            }
+        }
         let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
         for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
             if let Err(at) = date.clues.seen.binary_search(&digest) {
