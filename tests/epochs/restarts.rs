@@ -42,3 +42,25 @@ fn a_vote_that_is_forced_via_a_relay_that_has_just_started_waits_for_its_first_r
     fleet.play_through(3);
     wait_until(|| has_said(&format!("stay off: {gone:?}")));
 }
+
+#[test]
+fn a_rover_that_was_off_while_a_change_began_hands_in_the_theft_behind_that_in_its_first_run_back()
+{
+    let mut fleet = in_the_field();
+    fleet.run("fleet rename fleet 1 Ada --via fleet/station-5");
+    fleet.play_through(2);
+    wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 1);
+    let theft = Process::start(
+        fleet.dir(),
+        "fleet stolen fleet 3 --via fleet/station-0",
+        "log",
+    );
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    drop(theft);
+    fleet.stations.remove(&0);
+    fleet.play(3..=4);
+    fleet.await_epoch(1, 1);
+    fleet.start_station(0);
+    fleet.play(5..=7);
+    assert_eq!(fleet.result(1, 7)["sum"], 255 - 8);
+}

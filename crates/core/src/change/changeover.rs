@@ -42,6 +42,8 @@ pub struct Changeover {
     /// A theft that names the pending epoch as its parent, abridged by that, if the operator has given it one. A fence
     /// spreads it while it commits the pending epoch, so that the first run of that can commit the theft.
     pub follower: Option<Vec<u8>>,
+    /// The one that it was given before this epoch began. It hands that in, since it may have been away while the fence could.
+    own_follower: Option<Vec<u8>>,
     /// Those that have arrived. They are read once the pending epoch has begun.
     followers: Vec<Heard>,
     /// Those that arrived before this one began.
@@ -106,6 +108,7 @@ impl Changeover {
             courier,
             blob: Vec::new(),
             follower: None,
+            own_follower: None,
             followers: Vec::new(),
             early: Vec::new(),
             stays_through: None,
@@ -126,13 +129,11 @@ impl Changeover {
         if let Some((courier, earlier)) = next.courier.as_mut().zip(self.courier.take()) {
             courier.succeed(earlier);
         }
-        // The operator gives a rover its own again, so that it knows to hand that in.
-        let own = self
-            .follower
-            .take()
-            .filter(|_| self.fleet.index_of(self.id).is_some());
-        self.followers.extend(own.map(Heard::Whole));
+        let own_follower = self.follower.take();
+        self.followers
+            .extend(own_follower.clone().map(Heard::Whole));
         *self = Changeover {
+            own_follower,
             dropped_theft: self.dropped_theft,
             early: core::mem::take(&mut self.followers),
             ..next
@@ -304,6 +305,7 @@ impl Changeover {
             // A rover that brought on what it has only heard would bear on when that takes force.
             is_handed_in: self.fleet.index_of(self.id).is_some()
                 || self.is_handed
+                || self.own_follower.as_deref() == Some(&self.blob[1..])
                 || follower.is_some(),
         }));
     }
