@@ -33,6 +33,7 @@ fn season_after_an_absence(runs: u64) -> u64 {
     fleet.start_station(0);
     fleet.play(2 + runs..=6 + runs);
     assert_eq!(fleet.result(0, 6 + runs)["count"], ROVERS);
+    assert!(!fleet.alarms(0).contains("is late"), "{}", fleet.alarms(0));
     fleet.status(1)["season"].as_u64().unwrap()
 }
 

@@ -178,6 +178,16 @@ impl Changeover {
         (self.pending()).filter(|it| it.standing == Standing::Committed)
     }
 
+    /// Whether no proposal can name the pending epoch any more. It stays held with its keys, in case one that the
+    /// station has missed named it in time.
+    pub fn has_lapsed(&self, node: &Node) -> bool {
+        self.pending().is_some_and(|it| {
+            it.standing == Standing::Offered
+                && self.holdings.named != Some(it.epoch.serial)
+                && (it.epoch.last_run).is_some_and(|last| last < self.open_run(node))
+        })
+    }
+
     /// The command that the station's last proposal names.
     pub fn named(&self) -> Option<Serial> {
         self.holdings.named
@@ -257,7 +267,7 @@ impl Changeover {
             self.commit();
             self.stays_through = self.stays_through.max(stays);
         }
-        let (is_committed, open_run) = (self.passes_on_a_commit(), self.open_run(node));
+        let (is_committed, has_lapsed) = (self.passes_on_a_commit(), self.has_lapsed(node));
         let may_be_behind = !self.has_just_committed(node);
         node.await_beacon(may_be_behind && self.may_change_at_beacon(node));
         let Some(courier) = &mut self.courier else {
@@ -284,10 +294,6 @@ impl Changeover {
         let turn = (kind.unwrap_or_default() as Serial) << (Serial::BITS - 2) | !epoch.serial >> 2;
         let follower = (self.follower.as_ref()).map(|it| [&[FOLLOWER], &it[..]].concat());
         let follower = follower.as_deref().map(|it| (Serial::MAX, it));
-        // One that has lapsed stays held with its keys, in case a proposal that the station has missed named it in time.
-        let has_lapsed = pending.standing == Standing::Offered
-            && self.holdings.named != Some(epoch.serial)
-            && epoch.last_run.is_some_and(|last| last < open_run);
         let carried = [(turn, bytes)].into_iter().chain(follower);
         node.announce(&Vec::from_iter(carried.filter(|_| !has_lapsed)));
         let ends_fence = epoch.is_unfenced && self.fleet.fence().is_some();
@@ -467,7 +473,11 @@ impl Changeover {
     /// Whether the coming beacon, or the one that has just ended, may bring an epoch in time for an entry in that.
     fn may_change_at_beacon(&self, node: &Node) -> bool {
         let slots = self.fleet.timing().slots_to_change_over();
-        let Some(courier) = self.courier.as_ref().filter(|_| !slots.is_empty()) else {
+        // No change comes before a fleet's first run, and with no fence a wait would take from its gossip.
+        let is_first =
+            self.fleet.epoch() == 0 && self.open_run(node) <= self.fleet.link().start.run;
+        let has_time = !(slots.is_empty() || is_first && self.fleet.fence().is_none());
+        let Some(courier) = self.courier.as_ref().filter(|_| has_time) else {
             return false;
         };
         match node.time() {

@@ -172,6 +172,26 @@ fn a_lost_correction_takes_nothing_from_a_total_that_has_overtaken_it() {
     }
 }
 
+/// A client dates a correction that waits for its station by that station's last commit.
+#[test]
+#[should_panic(expected = "no total has come since")]
+fn known_issue_a_correction_that_waits_through_the_loss_of_a_log_with_totals_is_taken() {
+    for is_lost_in_mid_run in [false, true] {
+        let mut fleet = Fleet::with_a_total();
+        let mut correction = by(-30);
+        correction.date = Some(Receipt::unanswered(fleet.next_run()).into());
+        if is_lost_in_mid_run {
+            fleet.0.play_to(fleet.0.fleet().timing().vote_slot, &mut ());
+            fleet.0.crash(X);
+            fleet.play(1);
+        }
+        fleet.wipe(Lost);
+        fleet.play(1);
+        let why = ["the control", "no total has come since"][usize::from(is_lost_in_mid_run)];
+        assert!(fleet.offer(correction).is_ok(), "{why}");
+    }
+}
+
 #[test]
 fn a_lost_total_refuses_no_correction_of_another_tally() {
     for (field, answer, sum) in [

@@ -142,7 +142,8 @@ fn lone_epoch(state: &State) -> Option<String> {
         .pending
         .as_ref()
         .filter(|_| state.changes.committed().is_none())?;
-    (Some(late.not_before()) <= state.last_run).then(|| {
+    let is_due = Some(late.not_before()) <= state.last_run;
+    (is_due && !state.changes.has_lapsed(&state.node)).then(|| {
         format!(
             "epoch {} is late, since no run has committed it. It takes force once a quorum holds it, as after a \
              break is mended. If that cannot wait, repeat the change --via a station whose runs commit",
