@@ -98,10 +98,9 @@ pub fn play(
         };
         let up = Vec::from_iter(rovers.iter().copied().filter(is_up));
         let service = Service::new(fleet.fence().expect("it has one").fence(), &mesh);
-        let mut owed = service
-            .best_piece(&up, |id| failures.iter().all(|it| it.0 != id), |_, _| true)
-            .rovers;
-        if owed.len() < fleet.quorum() {
+        let piece = service.best_piece(&up, |id| failures.iter().all(|it| it.0 != id), |_, _| true);
+        let mut owed = piece.rovers;
+        if piece.relays.len() < fleet.quorum() {
             owed.clear();
         }
         sample.owed = owed.len();
