@@ -256,6 +256,36 @@ fn hardware_that_mends_a_theft_which_was_signed_apart_stays_in_until_it_is_stole
 }
 
 #[test]
+fn nor_does_that_of_a_relay_once_it_is_repeated_as_the_command_says() {
+    let fleet = in_the_field();
+    fleet.make("fleet/epoch-1", "fleet", 4, "--over-the-air --new-season");
+    fleet.play(2..=24);
+    let theft = format!("fleet stolen fleet {} --no-wait", fleet.stations.len() - 3);
+    fleet.run(&theft);
+    fleet.run(&format!("{theft} --after 0"));
+    fleet.give([0], "fleet/epoch-3/announcement");
+    fleet.play(25..=27);
+    fleet.await_epoch(0, 3);
+}
+
+#[test]
+fn a_station_that_was_away_does_not_call_the_epoch_in_force_lapsed() {
+    let mut fleet = in_the_field();
+    fleet.stations.remove(&5);
+    fleet.change("season fleet");
+    fleet.play(2..=27);
+    fleet.stations.retain(|&id, _| id == 0);
+    fleet.start_station(5);
+    fleet.play_through(28);
+    let line = "provision mesh --first-run 30 --out keys --after fleet/epoch-1";
+    fleet.refuses(
+        &format!("{line} --via fleet/station-5"),
+        "cannot tell whether",
+    );
+    fleet.run(&format!("{line} --via fleet/station-0"));
+}
+
+#[test]
 fn an_epoch_by_hand_brings_no_change_back_that_has_lapsed() {
     let mut fleet = in_the_field();
     fleet.run("fleet season fleet --via fleet/station-5");

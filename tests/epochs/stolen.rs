@@ -256,6 +256,25 @@ fn a_theft_signs_the_change_that_it_has_overtaken_again_and_that_is_made_once() 
 }
 
 #[test]
+fn so_does_its_repeat_if_it_was_stopped_or_it_says_that_the_change_has_lapsed() {
+    for (last, season, words) in [(4, 1, "gave way"), (30, 0, "so repeat its command")] {
+        let fleet = in_the_field();
+        fleet.change("season fleet");
+        let line = format!("fleet stolen fleet 3 {VIA}");
+        let theft = Process::start(fleet.dir(), &line, "log");
+        wait_until(|| fleet.dir.read("log").contains("Waiting"));
+        drop(theft);
+        fleet.play(2..=last);
+        let mut repeat = Process::start(fleet.dir(), &line, "again");
+        assert!(repeat.0.wait().unwrap().success());
+        let said = fleet.dir.read("again");
+        assert!(said.contains(words), "{said}");
+        fleet.play(last + 1..=last + 3);
+        assert_eq!(fleet.change("status fleet")["season"], season);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the change is dropped")]
 fn known_issue_so_does_a_theft_that_does_not_wait() {
     let fleet = in_the_field();

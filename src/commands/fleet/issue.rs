@@ -34,13 +34,13 @@ pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
     target.wait = !*no_wait && !target.dry_run;
     if target.via.is_none() {
         ensure!(!target.dry_run, "a dry run needs --via");
-        let id = Thefts::read(&folders)?.report((name, *joined), None, &folders)?;
+        let id = Thefts::read(&folders)?.report((name, *joined), (None, *after), &folders)?;
         return sign_theft((id, *after), target, &mut folders, catalog);
     }
     let via = Via::open(target.via(), &folders, catalog)
         .and_then(|it| it.check_is_with_fleet().map(|()| it));
     let (mut thefts, is_dry) = (Thefts::read_for(target.dry_run, &folders)?, target.dry_run);
-    let id = thefts.report((name, *joined), via.as_ref().ok(), &folders)?;
+    let id = thefts.report((name, *joined), (via.as_ref().ok(), None), &folders)?;
     *name = format!("id:{id}");
     match is_dry {
         true => via.and_then(|_| pursue(change, &mut folders, Some(thefts), catalog)),
@@ -136,6 +136,11 @@ fn see_through(
     folders: &OperatorFolders,
 ) -> Result<bool> {
     let target = change.target();
+    // The command that waited for this theft may have been stopped.
+    let is_awaited_theft = matches!(change, Change::Stolen { .. }) && target.wait;
+    if is_awaited_theft && outcome.stage == Stage::InForce && outcome.roster.is_theft {
+        sign_again(&outcome.roster, target, via.catalog);
+    }
     outcome.report(change, via)?;
     if target.dry_run {
         return Ok(true);

@@ -38,7 +38,9 @@ fn repeat_command(theft: &Roster, own: &Target, catalog: &Catalog) -> Result<()>
         return Ok(());
     };
     let mut via = Via::open(own.via(), &folders, catalog)?;
-    if via.is_too_late_for(&lost.roster) {
+    let has_lapsed = via.is_too_late_for(&lost.roster);
+    // It was no longer under way as the theft came.
+    if has_lapsed && lost.roster.as_successor().last_run < Some(theft.not_before) {
         return Ok(());
     }
     let mut change: Change = serde_json::from_value(request.command)?;
@@ -54,6 +56,7 @@ fn repeat_command(theft: &Roster, own: &Target, catalog: &Catalog) -> Result<()>
     if earlier(&change, &via, &folders)?.is_none_or(|it| it.roster != lost.roster) {
         return Ok(());
     }
+    ensure!(!has_lapsed, "it was due too long ago");
     // It would give the id back, or shut the theft's spare out.
     let is_stolen = |id| !last.is_active(id) || last.joined_in(id) == theft.epoch;
     ensure!(

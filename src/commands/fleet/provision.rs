@@ -230,6 +230,12 @@ impl Provision {
                         && !via.holds(&it.roster)
                 };
                 if let Some(lapsed) = folders.line_of(&named.roster).find(has_lapsed) {
+                    // A station that was away has only its clock to go by.
+                    ensure!(
+                        via.has_outlived(&lapsed.roster),
+                        "that station has seen no run commit since epoch {} was due, so it cannot tell whether that took force: give --via one that can, or leave --via out and give the folder of the epoch that most stations are in",
+                        lapsed.roster.epoch
+                    );
                     bail!(
                         "epoch {} has lapsed, and this would bring its changes back: give the scenario and the folder of epoch {}, which is in force",
                         lapsed.roster.epoch,

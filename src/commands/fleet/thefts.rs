@@ -105,20 +105,21 @@ impl Thefts {
     }
 
     /// Lists the hardware that the operator has named, and returns its id. `via` is the station, if that is with the
-    /// fleet. Words that name no hardware for sure list nothing.
+    /// fleet. With none, the operator may say which epoch is `in_force`. Words that name no hardware for sure list nothing.
     pub fn report(
         &mut self,
         (name, joined): (&str, Option<u32>),
-        via: Option<&Via>,
+        (via, in_force): (Option<&Via>, Option<u32>),
         folders: &OperatorFolders,
     ) -> Result<StationId> {
-        let (id, latest) = identify((name, joined), via, folders)?;
+        let (id, latest) = identify((name, joined), (via, in_force), folders)?;
         ensure!(
             via.is_none_or(|it| it.status.station != id || !Hardware { id, joined }.is_in(latest)),
             "that station is to be shut out: give --via another"
         );
         // With no station, any of the folders' epochs may be the one in force.
         let made = (folders.all().iter().map(|it| &it.roster)).filter(|_| via.is_none());
+        let made = made.filter(|it| in_force.is_none() || !it.has_spare(id));
         let holders = (made.chain([latest])).filter(|it| joined.is_none() && it.is_active(id));
         for joined in BTreeSet::from_iter(holders.map(|it| Some(it.joined_in(id)))) {
             self.note(Hardware { id, joined })?;
@@ -279,12 +280,16 @@ fn is_after_untold_theft(id: StationId, latest: &Roster, folders: &OperatorFolde
 /// The id that has this `name`, and the latest epoch that is known to be in force.
 fn identify<'a>(
     (name, joined): (&str, Option<u32>),
-    via: Option<&'a Via>,
+    (via, in_force): (Option<&'a Via>, Option<u32>),
     folders: &'a OperatorFolders,
 ) -> Result<(StationId, &'a Roster)> {
     let made = folders.all().iter().rev().map(|it| &it.roster);
-    let latest = (via.map(|it| &it.parent.roster).or(made.clone().next()))
-        .context("these folders have no epoch")?;
+    let said = made.clone().find(|it| Some(it.epoch) == in_force);
+    let latest = (via
+        .map(|it| &it.parent.roster)
+        .or(said)
+        .or(made.clone().next()))
+    .context("these folders have no epoch")?;
     // Only the operator's folder of a change under way has its names.
     let later = made.clone().filter(|it| it.is_child_of(latest));
     let later = later.chain(via.and_then(|it| it.pending.as_ref()));
