@@ -10,6 +10,8 @@
 
 The seeded twins had missed it, since they dropped any command that one twin refused. They now fail on that unless a recovery is awaited, and restart base camp's rover too.
 
+The same test then restarted that rover once more, after the run. The commands then go by its saved outcome, which is an abort for an idle run. They now know such an abort by its report, and take it for a commit.
+
 **Cost.** None.
 
-**Test.** `the_operator_s_rover_sees_a_run_commit_whether_or_not_another_is_on`.
+**Tests.** `the_operator_s_rover_sees_a_run_commit_…` and `a_rover_that_restarts_after_a_run_that_no_rover_has_entered_…`.

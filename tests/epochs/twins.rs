@@ -166,3 +166,19 @@ fn a_root_whose_card_is_gone_does_not_foretell_a_theft() {
     };
     assert_eq!(difference(&taps(true), &taps(false)), None);
 }
+
+#[test]
+fn a_rover_that_restarts_after_a_run_that_no_rover_has_entered_takes_a_change() {
+    let mut fleet = provisioned(|_| ());
+    fleet.count_each();
+    fleet.stations.retain(|&id, _| id == 0 || id >= ROVERS);
+    fleet.run("steer air hold 1 --slot 1 --wait");
+    fleet.restart(0);
+    fleet.play_through(1);
+    let outcome = fleet
+        .dir
+        .answer("result fleet/station-0 --run 1 --wait --json");
+    assert_eq!(outcome["abort"]["rovers_heard"], 0, "{outcome}");
+    fleet.restart(0);
+    fleet.run("fleet season fleet --via fleet/station-0");
+}

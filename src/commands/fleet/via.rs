@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{FenceReport, RunStatus, Status};
 use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::change::RUNS_OF_GRACE;
-use quiet_mesh_core::{Catalog, Role, Run, StationId};
+use quiet_mesh_core::{Catalog, Role, Run, Stall, StationId};
 use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held, fleet_of};
 
 /// A station takes no longer than this to change over.
@@ -298,6 +298,13 @@ fn footing(
         return None;
     }
     let heard = report.as_ref().and_then(|it| it.abort.as_ref());
+    // A fence commits a run that no rover has entered, and a rover saves that as an abort. Posts would hear it if a
+    // change were refused only then.
+    let was_idle = heard.is_some_and(|it| {
+        matches!(it.reason, Stall::TooFewRovers | Stall::NotSaved)
+            && (it.rovers_heard, it.rovers_needed) == (Some(0), 0)
+            && it.relays_heard.is_some()
+    });
     let heard = heard.and_then(|it| Some((it.rovers_heard?, it.rovers_needed)));
     Some(match report.map(|it| it.status) {
         // The commit is newer than the status.
@@ -307,6 +314,7 @@ fn footing(
             return None;
         }
         Some(RunStatus::Committed) => Footing::Restarted,
+        _ if was_idle => Footing::Restarted,
         _ if heard.is_some_and(|(heard, needed)| heard >= needed || 2 * heard > status.rovers)
             || has_most_relays(folder, run, catalog) =>
         {

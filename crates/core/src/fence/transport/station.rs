@@ -196,7 +196,7 @@ impl Carrier for Fenced {
             member.end_run(&self.blob_buffer, &self.last_preface.asks);
         }
         self.announcements.end_run(&self.blob_buffer);
-        if is_untold {
+        if is_untold && is_decided {
             round.report.stall = Some(Stall::TooFewRovers);
         } else if is_decided || !round.has_heard {
             round.report.stall = (!is_decided).then_some(Stall::NoRollCall);

@@ -57,7 +57,9 @@ pub(super) struct History {
     named_in: Option<Run>,
     /// The last in which many stores were lost.
     lost_in: Option<Run>,
-    /// One of the two in [`recoveries`](super::recoveries), after which twins may differ.
+    /// The last in which a change was signed for a later run than it needs.
+    put_off_in: Option<Run>,
+    /// One of those in [`recoveries`](super::recoveries), after which twins may differ.
     pub has_met_a_known_issue: bool,
 }
 
@@ -129,6 +131,7 @@ impl History {
             control,
             named_in: None,
             lost_in: None,
+            put_off_in: None,
             has_met_a_known_issue: false,
         }
     }
@@ -235,6 +238,7 @@ impl History {
                 // Fewer leave a quorum that needs no rover.
                 let are_many = 4 * ids.len() > ground.relays.len();
                 self.lost_in = self.lost_in.max(are_many.then_some(world.run));
+                self.has_met_a_known_issue |= are_many && self.put_off_in == Some(world.run);
                 for id in ids.into_iter().filter(|it| left.contains(it)) {
                     let (station, backup) = (station(world, id), self.backups.get(&id));
                     let backup = backup.filter(|_| has_backup).map(|it| it.store.clone());
@@ -262,6 +266,7 @@ impl History {
                 };
                 if are_signed || is_exempt {
                     hand_over(world, via, change, put_off, true);
+                    self.put_off_in = (put_off > 0).then_some(world.run).or(self.put_off_in);
                 }
             }
             Event::Force(first_gone) if self.destroyed_from.replace(first_gone).is_none() => {

@@ -138,3 +138,27 @@ fn the_operator_s_rover_sees_a_run_commit_whether_or_not_another_is_on() {
         assert_eq!(last.map(|it| it.run), Some(1), "{on}");
     }
 }
+
+/// The recovery ends in the run that brings the change, long before it is due.
+#[test]
+#[should_panic(expected = "posts hear them")]
+fn known_issue_a_change_that_is_put_off_and_has_yet_to_spread_shows_no_rover() {
+    let [with, without] = [true, false].map(|stay| {
+        let mut world = World::new(&meshes::fenced(ROVERS.into(), 0, 1_000.0, 1), false);
+        world.play_period(|_| {});
+        hand_over(&mut world, ROVERS, Change::Move, 3, true).unwrap();
+        let deadline = world.stations[0].host.node.time().unwrap();
+        for station in &mut world.stations {
+            if station.host.id >= ROVERS {
+                station.host.store = MemoryStore::default();
+                station.restart();
+                station.host.advance(deadline);
+            } else if !stay {
+                station.host.crash();
+            }
+        }
+        (0..7).for_each(|_| world.play_period(|_| {}));
+        world.tap
+    });
+    assert_eq!(difference(&with, &without), None, "posts hear them");
+}
