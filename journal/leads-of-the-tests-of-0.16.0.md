@@ -43,6 +43,28 @@ None of these has a case. Each needs playing before it is believed.
 | A theft that was listed by mistake has no documented undo | The manual now has one |
 | Stealing a parked rover that bridges the fence may split it | Not played. The thief has taken that bridge away already |
 
+## Six more tests
+
+Each was by a model that had written none of the code, on real processes. Every find has a test, and an entry under [bugs](README.md#bugs) or a row in the known issues.
+
+| Test | Played | Finds | Held |
+|---|---|---|---|
+| The core and the operator's tools, on c790edf3 | 73 upgrades, and about 60 seeds with lossy or one-way links and failing disks | 6. The worst was a wrong sum after two rounds by hand | No run was undone, and no upgrade lost anything |
+| Mixed inputs, on the same | 48 plays with 3,613 faults and 22,540 inputs, by 12 routes. Its checker failed all 13 falsified records | 16, of which six counted a key twice | In the nine plays that lost no log, every tally was exact |
+| Base camp at 800 rovers, on the same | Two plays of 104 runs in all, with floods, restores and second gateways. Its checker failed all 12 forgeries | 9 | All 4,840 records were published once, and all 202 urgent messages showed. 50 of 44,553 inbox entries were still missing at the end, so neither play passed |
+| Hiding, on 511b37fe | [A classifier](../benches/classifier/README.md), and 59 drawn twins | 2. An idle run decided whether a change was refused | 58 twins had equal taps |
+| The fixes to inputs, on 354e2041 | Scripts, and eight plays of the mixed load | 7, of which three counted a key twice | After a single loss no repeat counted twice |
+| The fixes to voters, commands and base camp, on the same | Upgrades from c790edf3 with up to 100 rovers, and 20 drawn plays | 5. One fix had let runs be undone, and was taken back | No wrong sum, and no lost message |
+
+The mends of the last two tests' finds have had no test from outside. Nor have the beacon that opens a run with no fence, or the signed answers of base camp.
+
+| Part | Leads that were not played |
+|---|---|
+| Inputs | A correction that a spare had refused was counted once, after the old hardware came back. A stale `undated` by MQTT may put whole notes in doubt. Wrong clocks, rests and live copies were in no mixed play |
+| Commands | `provision --after` takes a scenario from before a survey. `force` lists a relay that cannot save among those that must stay off. A replacement's theft may be hidden if its epoch's folder is elsewhere and `--via` is down |
+| Base camp | Messages that came before the upgrade have no second copy. After an upgrade and a restore, records of 0.15.0 were published again. The console lists only 20 ordinary messages, and `export` none. With two camps, each gets the other's own records slowly |
+| Hiding | A slow card may delay the hail of `--via` on the real clock. The theft of a parked rover may be signed during a stall. An epoch with less room may leave a proposal longer than its padding |
+
 ## Cases that no longer fit
 
 | Case | Why | The same promise is tested by |
