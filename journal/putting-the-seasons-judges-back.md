@@ -9,14 +9,14 @@
 | The crew kept old hardware until its change had committed | A third of it goes as the command returns, and a third on the run that was named. A round by hand visits hardware that is still in its crate, and no longer waits for it | Nothing in the product |
 | No season forced a vote | Most relays go off, the rest get the vote by `fleet force`, and the others come back as the manual says | `force` was refused via a relay that had just restarted |
 | Every MQTT repeat had a date, and `undated` was excused after any loss | Some clients never send one. `undated` needs a client with no dates or no notes, and a loss that could have taken that key | Spares and images refused or dropped the new keys of clients that had kept their notes |
-| A rover kept its log if its clients could lose their notes | Any rover can lose any part of its disk | Readings ended `unknown` |
+| A rover kept its log if its clients could lose their notes | Any rover can lose any part of its disk | Readings ended `unknown`, and **a key that could not be noted counted twice** |
 | A change could be late by a run for each relay that failed, and by any number if its station was struck | One run for each that aborted, needed lost stores, or lacked that station. A repeat is judged from its own start | Lost stores put a change off. That is by design, so that its start shows no rover |
 | No run was owed while two relays were away, or in any break | The relays' places say who has a path to a quorum | Voters that have lost their stores sit out an epoch's first run. That is a rule of safety |
-| With no fence, a missed change excused up to seven runs | None. The first such run has a rule of its own, `rejoins` | It is lost in nearly every such season |
+| With no fence, a missed change excused up to seven runs | None | That run was lost in nearly every such season. A beacon now opens it |
 | Hardware with no commit in the season could refuse a correction | The season that it was meant for must be over | Images refused corrections of the present season |
 | `counted` could name any later run of the season | It names the first of those that the rover committed and kept | Nothing |
-| The fault test's rovers kept `identity/log-trace` | One loss in three takes it too | Nothing |
-| CI's seasons had no images, and allowed 1% of missed runs | Every fault, and every owed run | |
+| The fault test's rovers kept `identity/log-trace` | One loss in three takes it too, and no rover is excused for a missed epoch | `check` did not know the promised drop at an image |
+| CI's seasons had no images, and allowed 1% of missed runs | Every fault, and every owed run, on [other seeds](#the-seeds-of-ci) | |
 
 The two rules that are by design are now in the promises. Both were in the manual, and the first-run rule has a counterexample in [the model of the chain](a-voter-s-mark.md). They are exceptions that the page did not have.
 
@@ -36,6 +36,22 @@ Running totals with corrections and late repeats, records, two operators who sig
 - **That `counted` can always name the first run.** That failed 4 of the first 5 seasons. A rover that missed the commit learns only that a later run has the input, and no release has promised more.
 - **That a change's epoch begins with its first commit.** A run that aborts after the last commit of the parent is already played in it. The judge owed runs to the wrong stations, and took played runs for rests.
 - **That hardware can go at the moment a command returns.** A command that has waited returns while the stations are being read, and the reader then waited for a dead one. It goes with the next errand.
+
+- **That one play of the fault test showed an image to be harmless.** It drew none. The next three did, and failed in `check`, whose rule then took any commit for the image's proof. A fourth showed that it takes a whole run.
+
+## Excuses that came with the harder workload
+
+Each has a sentence in the promises. A second reader, a model, found three others too wide, and they were narrowed or dropped: for a repeated reading, for orders whose notes were lost, and for notes that cannot vouch.
+
+| Excuse | Why |
+|---|---|
+| `undated`, if the notes have no sending from the time that the rover has lost | Notes that were put back with the disk look the same. The client then vouches, and the input must count once |
+| A key with no date counts again in a later season, after a whole disk is lost | The promises' assumption on clients |
+| A change lapses, or is a run later beside a rival | [Hiding](a-change-never-waits-for-a-rover.md), and the race for one run's room |
+
+## Cost
+
+A season takes about 37 s of CPU. Starting the Python client takes 7 s of that, the harness about 5, and stations and commands the rest. Starting Python with no site packages saved under a tenth of its part, so that was left. The controls took 106 s, since one of them gave the fleet a rest of 2,500,000 runs, and now take 26.
 
 ## What is not played
 

@@ -261,9 +261,10 @@ class Record:
         )
 
     def cannot_vouch(self, request: Line, until: float) -> bool:
-        """Whether its client's notes may be as old as the rover's disk. Only a sending that was lost shows otherwise."""
-        station, losses = request["station"], self.gaps(request["station"], 0, until)
-        if self.may_lack_date(request, until, 0) or len(losses) > 1:
+        """Whether its client's notes may be as old as a disk that the rover has lost. Only a sending that they have
+        from the lost time shows otherwise."""
+        station, way = request["station"], request["way"]
+        if self.may_lack_date(request, until):
             return True
         own = (
             it
@@ -274,17 +275,23 @@ class Record:
         alike = (
             it
             for it in own
-            if it["way"] not in BY_CAMP
-            and (it["way"] in BY_BROKER) == (request["way"] in BY_BROKER)
+            if it["way"] not in BY_CAMP and (it["way"] in BY_BROKER) == (way in BY_BROKER)
         )
-        return request["way"] != "mqtt" and not any(
-            it["at"] > loss.get("made_after", 0) + 2
-            and told["fate"] == "counted"
-            and told["at"] < loss["at"]
+        counted = [
+            (it["at"], told["at"])
             for it in alike
-            for loss in losses
             for told in self.finals(it["key"])
-        )
+            if told["fate"] == "counted"
+        ]
+        since = max((it["until"] for it in self.faults_of("notes", station, 0, until)), default=0)
+        for loss in (
+            sorted(self.gaps(station, 0, until), key=lambda it: it["at"]) if way != "mqtt" else ()
+        ):
+            since = max(since, loss.get("made_after", 0) + 2)
+            if not any(since < sent and told < loss["at"] for sent, told in counted):
+                return True
+            since = loss["until"]
+        return False
 
     @cached_property
     def all_gaps(self) -> list[Line]:

@@ -173,6 +173,24 @@ def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) 
     assert [(it["text"], it["given"]) for it in inbox] == [(key, given) for key in keys[:2]]
 
 
+@pytest.mark.parametrize(
+    "loses_notes", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True))]
+)
+def test_known_issue_an_order_stays_withdrawn_if_log_and_notes_are_lost(
+    camp: Camp, notes: Path, loses_notes: bool
+) -> None:
+    camp.play()
+    order = f"order {ROVER} ford --to 2 --key k"
+    camp.run(order)
+    camp.run(f"order {ROVER} --withdraw --key k")
+    if loses_notes:
+        shutil.rmtree(notes)
+    camp.recover_from_a_lost_log()
+    camp.run(order, code=None)
+    camp.play(4)
+    assert "ford" not in camp.run("inbox fleet/station-2")
+
+
 def test_a_correction_that_waits_for_its_station_stays_in_its_season(camp: Camp) -> None:
     camp.run(f"submit {ROVER} --add 40")
     camp.play(2)

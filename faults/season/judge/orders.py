@@ -18,10 +18,9 @@ def judge_orders(record: Record, verdict: Verdict) -> None:
             if not order or (order["station"], order["to"]) != (sender, it["to"]):
                 verdict.require(False, "orders", sender, run, f"{it} was never sent")
                 continue
-            since = withdrawn.get(order["key"], math.inf)
-            # A client with no notes cannot tell a log that has lost the order that it was withdrawn.
-            is_forgotten = record.gaps(sender, since, run) and record.may_lack_date(order, run)
-            is_wanted = run <= (order["last_run"] or run) and (run < since or bool(is_forgotten))
+            is_wanted = run <= (order["last_run"] or run) and run < withdrawn.get(
+                order["key"], math.inf
+            )
             verdict.require(is_wanted, "orders", sender, run, f"{text} had ended")
             carriers[text].append(run)
     for text, order in sent.items():
@@ -77,7 +76,4 @@ def judge_inboxes(record: Record, order: Line, run: int, verdict: Verdict) -> No
             and not record.has_lost_store(station, run, inbox["at"])
         )
         what = f"has {order['text']} {times} times"
-        # A client with no notes gives a lost order again as a new one.
-        span = order["at"], inbox["at"]
-        most = 1 + len(record.gaps(order["station"], *span)) * record.may_lack_date(order, span[1])
-        verdict.require(is_owed <= times <= is_meant * most, "inbox", station, run, what)
+        verdict.require(is_owed <= times <= is_meant, "inbox", station, run, what)

@@ -34,8 +34,8 @@ def judge_readings(record: Record, verdict: Verdict) -> None:
 
 
 def is_new_again(record: Record, request: Line, run: int) -> bool:
-    """Whether the log and its client's notes have both lost its key, so that nothing dates a repeat."""
-    is_lost = bool(record.gaps(request["station"], request["at"], run))
+    """Whether the whole disk and its client's notes have both lost its key, so that nothing dates a repeat."""
+    is_lost = bool(record.lost_disks(request["station"], request["at"], run))
     return is_lost and record.may_lack_date(request, run)
 
 
