@@ -36,7 +36,9 @@ Salts may not use it, or they would hold it when it is needed. Claims may, so mo
 | 800 rovers on 30 km | Before | After |
 |---|---|---|
 | A proposal | 12.3 kB | 18.6 kB |
-| Air | 1.19 s | 1.25 s |
+| Air | 1.19 s | 1.24 s |
+| A rover listens for | 150 ms | 195 ms |
+| Air for 10,000 on 150 km | 3.2 s | 3.8 s |
 | Deadline | 5.6 s | 5.9 s |
 | Air on `sx1262-sf5`, on the denser fence | Under 74 s | 78.5 s |
 
