@@ -119,6 +119,10 @@ class _Call:
     must_note: bool = True
     # Whether any earlier sending of its key would be known. If not, the station decides.
     is_sure: bool = False
+    # Whether its key was made for this call.
+    is_new: bool = False
+    # Whether it is a reading that could not be noted, and that the station has yet to take.
+    is_unnoted: bool = False
     # If it began before the station could date it: no earlier run was the next then.
     waited_from: int | None = None
     # With that, whether no earlier process had waited.
@@ -208,7 +212,7 @@ class Station(Sender):
     def _deliver(self, kind: str, body: Json, is_new: bool) -> Json:
         if kind == "total":
             return _persist(partial(self._total, body), time.monotonic() + self.timeout)
-        call = self._calls.setdefault(json.dumps(body), _Call(body))
+        call = self._calls.setdefault(json.dumps(body), _Call(body, is_new=is_new))
         call.is_sure |= is_new or "add" not in body
 
         def step() -> Json | None:
@@ -261,6 +265,11 @@ class Station(Sender):
         if _needs_date(body) and (wait := self._date_of_wait(call, note)) is not None:
             resend["date"] = body["date"] = str(wait)
         body.update(_of_a_station(self._note(status, resend, doubt, call)))
+        if call.is_unnoted:
+            # Only its next commit shows whether the station has lost the key.
+            if status["recovering"]:
+                return None
+            doubt = Doubt.LASTING
         if "date" in body:
             body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
@@ -268,6 +277,9 @@ class Station(Sender):
             sent["unsure"] = True
         elif not doubt and status.get("lapse") and body.get("add", 0) > 0:
             sent.setdefault("date", resend["date"])
+        elif not doubt and body.get("add", 0) < 0 and _overflows_after_a_loss(status):
+            # The recovery would drop an undated correction as a possible repeat, and so overflow for good.
+            sent = resend | sent
         # Unless this attempt gets an answer, the station may have taken it.
         body.update(resend | {name: it for name, it in sent.items() if name != "unsure"})
         try:
@@ -293,7 +305,7 @@ class Station(Sender):
                         self._note_of(status, call).append(None, only_after=call.noted)
             raise
         # The station has decided.
-        call.is_sure = True
+        call.is_sure, call.is_unnoted = True, False
         if self.on_saved:
             self.on_saved(ack)
         return str(ack["receipt"])
@@ -363,12 +375,13 @@ class Station(Sender):
                 line = (first if is_past else resend) | ({"doubt": doubt} if doubt else {})
                 lines, added = note.append(line), 1
         except _NOTE_ERRORS as error:
+            with suppress(*_NOTE_ERRORS):
+                self._note_of(status, call).note_miss()
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             is_first = call.must_note and "replaces" not in call.body
             # The station knows a repeat of an addition, or refuses it. Any other may be of an earlier time.
-            if is_first and "set" in call.body and (lapse := status.get("lapse")):
-                since = 0 if status.get("forgot_keys") else lapse["after"] or 0
-                unknown = {"unanswered": since, "epoch": 0, "first_date": None}
+            if is_first and "set" in call.body:
+                call.is_unnoted = not call.is_new
             elif is_first and doubt and call.body["add"] < 0 and status["season"] > 0:
                 unknown = {"date": "0", "first_date": None}
         first = first_sending(lines) if len(lines) > call.noted else {}
@@ -432,6 +445,11 @@ class Station(Sender):
 def _of_a_station(line: Json) -> Json:
     """A line of the notes, without what a sending by MQTT has for its gateway."""
     return {it: line[it] for it in ("unanswered", "epoch", "date", "first_date") if it in line}
+
+
+def _overflows_after_a_loss(status: Json) -> bool:
+    alarms = status["alarms"] if status.get("forgot_keys") else []
+    return any(it.endswith("overflow together") for it in alarms)
 
 
 def _needs_date(body: Json) -> bool:

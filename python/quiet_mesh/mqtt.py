@@ -228,6 +228,8 @@ class _Call:
             first = first_sending(earlier)
             self._lines = None if first else len(earlier) + 1
         except _NOTE_ERRORS as error:
+            with suppress(*_NOTE_ERRORS):
+                self._note(fleet).note_miss()
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             # A gateway that has every key knows a repeat. Any other doubts one that is `unsure`.
             first = first_sending(self._read(fleet))

@@ -53,6 +53,18 @@ class Note:
                 _write(file, self._text(line))
         return earlier
 
+    def note_miss(self) -> None:
+        """Its key could not be noted. An empty file says so, for which a full disk mostly has room."""
+        with suppress(OSError):
+            (self._folder / "unnoted").touch(0o600)
+            _sync(self._folder)
+
+    def has_missed_a_key(self) -> bool:
+        """Whether such a key can still come again."""
+        with suppress(OSError):
+            return (self._folder / "unnoted").stat().st_mtime + _DAY_S > time.time()
+        return False
+
     def _lines(self) -> list[Any]:
         """A torn line is left out. It was never synced, so no sending followed it."""
         lines = []
@@ -139,11 +151,15 @@ def find_doubt(note: Callable[..., Note], key: str, sight: Sight) -> Doubt | Non
     # Release 0.16.0 kept the line of a key in doubt apart.
     for line in note(key, "unsure/").read():
         note(key).append(line | {"doubt": Doubt.LASTING}, only_after=0)
-    noted = {it.get("doubt") for it in _open(note(key).read())}
+    lines = _open(note(key).read())
+    noted = {it.get("doubt") for it in lines}
     if None in noted:
         return None
     if Doubt.LAPSE in noted:
-        return None if is_whole and sight.lapse else Doubt.LAPSE
+        # A lapse that has the key's own line is a later one than that which put it in doubt.
+        first = min(it["unanswered"] for it in lines)
+        is_earlier = sight.lapse and first > sight.lapse["until"]["run"]
+        return None if is_whole and is_earlier else Doubt.LAPSE
     checksum = f"{zlib.crc32(key.encode(errors='replace')):08x}"
     if noted or any(checksum in it.get("keys", "") for it in visits):
         return Doubt.LASTING
@@ -160,7 +176,9 @@ def note_lack(note: Callable[..., Note]) -> None:
 def _visit(sent: Note, sight: Sight) -> tuple[list[Any], bool]:
     """Notes this run's visit. Returns them all, and whether the notes have each key that may be lost."""
     visits = sent.read()
-    is_whole = not sight.lapse or _have_outlived(visits, sight.lapse)
+    is_whole = (
+        not sight.lapse or _have_outlived(visits, sight.lapse) and not sent.has_missed_a_key()
+    )
     earlier = (it for it in reversed(visits) if it["run"] <= sight.date["run"])
     last: dict[str, Any] = next((it for it in earlier if "keys" in it or not sight.get_keys), {})
     # Notes that lack lost keys must not seem to have them all after a second loss.

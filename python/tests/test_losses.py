@@ -1,6 +1,7 @@
 """Senders that forget what they have sent, and brokers that do not do as they say."""
 
 import shutil
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -64,6 +65,17 @@ def test_a_key_counts_once_though_the_log_and_the_client_are_lost(camp: Camp) ->
     assert_only_a_new_key_counts(camp, Station("fleet/station-0", timeout=150))
     with pytest.warns(match="cannot note"), pytest.raises(Refused, match="has lost keys"):
         add(camp, Station("fleet/station-0", timeout=150, state="mesh/stations.csv"), 5, "old")
+
+
+def test_notes_that_have_missed_a_key_vouch_for_none(camp: Camp) -> None:
+    add(camp, Station("fleet/station-0", timeout=150, state="own"), 5, "noted")
+    (file := Path(f"own/keys/{zlib.crc32(b'missed') & 255:02x}")).mkdir()
+    with pytest.warns(match="cannot note"):
+        add(camp, Station("fleet/station-0", timeout=150, state="own"), 5, "missed")
+    file.rmdir()
+    lose_the_log(camp)
+    with pytest.raises(Refused, match="has lost keys"):
+        add(camp, Station("fleet/station-0", timeout=150, state="own"), 5, "missed")
 
 
 def test_a_lost_correction_that_got_no_answer_says_when_it_was_first_sent(tmp_path: Path) -> None:

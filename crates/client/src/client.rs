@@ -191,6 +191,7 @@ impl Client {
     }
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
+        delivery.mark_if_unsure();
         delivery.noting.doubt = self.doubt(delivery, status)?;
         if delivery.noting.doubt.is_none() {
             delivery.vouch();
@@ -217,6 +218,16 @@ impl Client {
         delivery.date_by_wait(wait.as_ref());
         delivery.sending(now);
         delivery.date(resend);
+        // The recovery would drop an undated correction as a possible repeat, and so overflow for good.
+        let overflows = || {
+            status
+                .alarms
+                .iter()
+                .any(|it| it.ends_with("overflow together"))
+        };
+        if delivery.submission().is_correction() && status.forgot_keys && overflows() {
+            delivery.undated();
+        }
         Ok(now)
     }
 
@@ -256,6 +267,7 @@ impl Client {
                 (earlier, 1)
             }
             Some(Err(error)) => {
+                notes::note_miss(folder);
                 noting.error = Some(format!("{}: {error}", folder.display()));
                 (note.read(), 0)
             }

@@ -47,6 +47,9 @@ pub(crate) struct Noting {
     /// How many of its key's lines it has seen.
     pub lines: usize,
     pub error: Option<String>,
+    /// Whether the submission says if it is unsure. Up to 0.16.0 only this did, by being false.
+    #[serde(default, rename = "is_sure")]
+    pub is_marked: bool,
     /// Whether the key is random, so that no earlier process can have sent it.
     #[serde(skip)]
     pub is_new: bool,
@@ -66,6 +69,7 @@ impl Delivery {
         let noting = Noting {
             is_due: submission.key.is_some(),
             is_new: submission.key.is_none(),
+            is_marked: true,
             ..Noting::default()
         };
         let is_dated = submission.unanswered.or(submission.replaces).is_some();
@@ -175,8 +179,17 @@ impl Delivery {
         self
     }
 
+    /// Brings over the doubt of a delivery that an earlier release has saved.
+    pub(crate) fn mark_if_unsure(&mut self) {
+        let submission = &mut self.submission;
+        if !std::mem::replace(&mut self.noting.is_marked, true) {
+            let is_dated = submission.unanswered.or(submission.replaces).is_some();
+            submission.unsure |= submission.add.is_some() && !is_dated;
+        }
+    }
+
     pub(crate) fn vouch(&mut self) {
-        self.submission.unsure = false;
+        (self.submission.unsure, self.noting.is_marked) = (false, true);
     }
 
     /// The station has said `undated`. Returns whether the key is known to be new, so that it can be sent again.

@@ -7,7 +7,8 @@
 //! `FLEET/STATION/order/KEY-IN-HEX`, withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`, and a
 //! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
 //!
-//! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted.
+//! `FLEET/STATION/sent/` has a [`Visit`] for each run in which any key was noted. The empty file `unnoted` has the
+//! time at which one last could not be.
 //!
 //! **The rule.** Every sending is noted with its true date, and each later one carries the first. That it *was* the
 //! first is a claim of its own, which only [`doubt`] decides. Without that claim a sending says `unsure`, and the
@@ -16,6 +17,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use quiet_mesh_core::{Lapse, Receipt, Resend, Stamp, StationId};
 use quiet_mesh_private::{create_private_folder, open_private};
@@ -23,6 +25,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Status};
+
+const MISSED: &str = "unnoted";
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// The lines of one key at one station.
 pub(crate) struct Note {
@@ -90,8 +95,10 @@ pub(crate) fn doubt(
     let (visits, is_whole) = visit(folder, status, checksums_since)?;
     let (lines, checksum) = (sendings(folder, status, key), checksum(key));
     let was_taken = || (visits.iter().flat_map(|it| &it.keys)).any(|it| it.contains(&checksum));
+    // A lapse that has the key's own line is a later one than that which put it in doubt.
+    let is_earlier = |lapse: Lapse| open(&lines).all(|it| it.resend.unanswered > lapse.until.run);
     Ok(match open(&lines).map(|it| it.doubt).min() {
-        Some(Some(Doubt::Lapse)) if is_whole && status.lapse.is_some() => None,
+        Some(Some(Doubt::Lapse)) if is_whole && status.lapse.is_some_and(is_earlier) => None,
         Some(noted) => noted,
         None if was_taken() => Some(Doubt::Lasting),
         None => (!is_whole).then_some(Doubt::Lapse),
@@ -118,7 +125,8 @@ fn visit(
         .iter()
         .rfind(|it| it.date.run <= run && it.keys.is_some()))
     .map(|it| it.date);
-    let mut is_whole = (status.lapse).is_none_or(|it| have_outlived(&visits, it));
+    let mut is_whole =
+        (status.lapse).is_none_or(|it| have_outlived(&visits, it) && !has_missed_a_key(folder));
     // Notes that lack lost keys must not seem to have them all after a second loss.
     if last != Some(date) && (is_whole || !status.forgot_keys) {
         let keys = Some(checksums_since(last.unwrap_or_default())?);
@@ -143,6 +151,23 @@ fn have_outlived(visits: &[Visit], lapse: Lapse) -> bool {
         lapse.after >= Some(first.date.run) || first.unsure_until.is_none_or(|it| it < now);
     let mut within = visits.iter().filter(|it| lapse.has(it.date));
     !last.lacks && within.any(|it| began_in_time || it.keys.is_some())
+}
+
+/// A key could not be noted. An empty file says so, for which even a full disk mostly has room.
+pub(crate) fn note_miss(folder: &Path) {
+    let file = open_private(
+        &folder.join(MISSED),
+        File::options().append(true).create(true),
+    );
+    // The sender has warned of notes that cannot be written.
+    let _ = file.and_then(|it| it.set_modified(SystemTime::now()).and(it.sync_all()));
+    let _ = File::open(folder).and_then(|it| it.sync_all());
+}
+
+/// Whether such a key can still come again.
+fn has_missed_a_key(folder: &Path) -> bool {
+    (fs::metadata(folder.join(MISSED)).and_then(|it| it.modified()))
+        .is_ok_and(|it| it + DAY > SystemTime::now())
 }
 
 /// The station has said `undated` to a key that its lapse had put in doubt. Until it takes such keys again, no

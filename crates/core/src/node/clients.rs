@@ -86,6 +86,7 @@ impl Node {
         saver.keeper.log.check_list(len);
         match trace {
             Some(trace) if trace.written > written => {
+                saver.keeper.log.outdate_visits(&trace);
                 let trace = trace.with_list(is_whole.then_some(len));
                 saver.keeper.log.note_loss(Some(trace));
                 saver.step(Step::Recall(list.into()));

@@ -95,6 +95,7 @@ impl Journal {
         let clone = self.clone_heard.map(|run| {
             format!("a clone entered run {run} under this station's id: find the copy of its folder and stop it")
         });
+        // The Rust and Python clients know this alarm by its last two words.
         let overflow = self.overflowed.map(|_| {
             "the station stays excluded: the mesh's tally for it and the inputs since its restart overflow together".to_owned()
         });

@@ -772,6 +772,70 @@ fn a_key_that_no_notes_vouch_for_is_not_noted_as_new() {
 }
 
 #[test]
+fn a_key_that_was_undated_stays_so_when_only_the_list_is_left() {
+    let mut site = site_with_a_lost_key(false, &["identity/key-list"]);
+    site.play_through(4);
+    assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
+    crate::epochs::announce_season(&site, rovers(4), 7);
+    site.play_through(9);
+    site.add(0, 1, "of the next season");
+    site.play_through(10);
+    restart_with_no_log(&mut site, |_| ());
+    site.play_through(13);
+    assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
+}
+
+#[test]
+fn a_client_s_correction_ends_an_overflow_after_a_lost_disk() {
+    let mut site = Site::start(&rovers(4));
+    let correct = |site: &Site, amount, key| {
+        let mut delivery = Delivery::new(Submission::subtract(amount).key(key));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    site.add(0, 3_000_000_005, "first");
+    correct(&site, 5, "second").unwrap();
+    site.play_through(1);
+    site.restart_wiped(0);
+    (site.client(0).submit(&Submission::add(2_000_000_000))).unwrap();
+    site.play_through(4);
+    site.report(0, 4);
+    correct(&site, 2_000_000_000, "fix").unwrap();
+    site.play_through(8);
+    assert_eq!(site.census(1, 8), (4, 3_000_000_000));
+}
+
+#[test]
+fn a_delivery_that_0_16_0_has_saved_keeps_its_doubt() {
+    let mut site = site_with_a_lost_key(false, &["identity/key-list"]);
+    site.play_through(4);
+    let mut saved = serde_json::to_value(Delivery::new(Submission::add(20).key("lost"))).unwrap();
+    (saved["submission"].as_object_mut().unwrap()).remove("unsure");
+    saved["notes"]["is_sure"] = false.into();
+    let mut delivery: Delivery = serde_json::from_value(saved).unwrap();
+    let sent = site.client(0).advance(&mut delivery, Duration::ZERO);
+    assert_eq!(problem(sent), "undated");
+}
+
+#[test]
+fn notes_that_have_missed_a_key_vouch_for_none() {
+    let mut site = Site::start(&rovers(4));
+    let notes = site.path("own notes");
+    let send = |site: &Site, key| {
+        let mut delivery = Delivery::new(Submission::add(5).key(key));
+        (site.client(0).with_notes(Some(notes.clone()))).advance(&mut delivery, Duration::ZERO)
+    };
+    send(&site, "noted").unwrap();
+    let file = notes.join(format!("keys/{:02x}", crc32fast::hash(b"missed") as u8));
+    fs::create_dir(&file).unwrap();
+    send(&site, "missed").unwrap();
+    fs::remove_dir(file).unwrap();
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    assert_eq!(problem(send(&site, "missed")), "undated");
+}
+
+#[test]
 fn notes_that_have_outlived_a_log_vouch_for_a_new_key() {
     let mut site = Site::start(&rovers(4));
     let send = |site: &Site, key| {
@@ -867,6 +931,37 @@ fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
         assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
         assert_eq!(site.client(0).dropped().unwrap(), []);
     }
+}
+
+#[test]
+fn notes_that_were_put_back_vouch_for_nothing_after_a_second_loss() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, key| {
+        let mut delivery = Delivery::new(Submission::add(5).key(key));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    let disk = [
+        (site.folder(0).path().to_owned(), site.path("folder-copy")),
+        (site.path("notes"), site.path("notes-copy")),
+    ];
+    send(&site, "first").unwrap();
+    site.play_through(0);
+    site.stop(0);
+    disk.iter().for_each(|it| copy_folder(&it.0, &it.1));
+    site.start_stations([0]);
+    site.play_through(2);
+    send(&site, "second").unwrap();
+    site.play_through(3);
+    site.stop(0);
+    for (place, copy) in &disk {
+        fs::remove_dir_all(place).unwrap();
+        copy_folder(copy, place);
+    }
+    site.start_stations([0]);
+    site.play_through(6);
+    restart_with_no_log(&mut site, |_| ());
+    site.play_through(9);
+    assert_eq!(problem(send(&site, "second")), "undated");
 }
 
 /// An image of a whole disk has the notes too, and its folder is the same one.

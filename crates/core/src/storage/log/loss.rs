@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::follow::Sight;
 use super::makeup::Makeup;
 use super::records::{Logged, State};
-use super::refused::is_verdict;
+use super::refused::listed_run;
 use super::{Log, Stamp, Stint};
 use crate::snapshot::rows::Name;
 use crate::{Field, FieldKind, Record, Run, Store, StoreError};
@@ -42,7 +42,7 @@ struct Makeups {
 pub struct ListedKey {
     /// Its hash.
     pub hash: u64,
-    /// No earlier run can have counted it.
+    /// No earlier run can have counted it. The last run stands for one that was refused as undated.
     pub run: Run,
 }
 
@@ -81,6 +81,7 @@ impl Listed {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Loss {
     /// The run that was next at this log's last write before that. None if it was empty.
+    /// See also [`Log::outdate_visits`].
     pub(super) after: Option<Run>,
     /// None unless the log has taken that one's keys over from the list.
     listed: Option<ListedRows>,
@@ -99,11 +100,11 @@ impl Trace {
 }
 
 impl ListedKey {
-    /// That of a `record` with these `bytes`, if it takes a key or refuses one for good.
+    /// That of a `record` with these `bytes`, if it takes a key or refuses one.
     pub fn of(record: Record, bytes: &[u8]) -> Option<Self> {
         match record {
             Record::Input(_) => record.decode::<Logged>(bytes).ok()?.listed_key(),
-            Record::Refusal(hash) if is_verdict(record, bytes) => Some(ListedKey { hash, run: 0 }),
+            Record::Refusal(hash) => listed_run(record, bytes).map(|run| ListedKey { hash, run }),
             _ => None,
         }
     }
@@ -202,6 +203,13 @@ impl Log {
             written,
             listed,
             makeups,
+        }
+    }
+
+    /// If the lost log of this `trace` lacked keys, so may a client's notes from before its end. They must not vouch.
+    pub(crate) fn outdate_visits(&mut self, trace: &Trace) {
+        if trace.listed.is_none() {
+            self.resumed_from = trace.written;
         }
     }
 

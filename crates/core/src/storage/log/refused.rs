@@ -12,7 +12,7 @@ use crate::{Input, Record, Refusal, Run, Store, StoreError};
 /// The value of a [`Record::Refusal`].
 #[derive(Serialize, Deserialize)]
 struct Refused {
-    /// The digest of its field and its change. The key is free for any other.
+    /// The digest of its field and its change. The key is free for any other, unless this is [`ANY`].
     body: u64,
     cause: Cause,
 }
@@ -35,10 +35,19 @@ enum Cause {
     Undated,
 }
 
-/// Whether the `bytes` of this [`Record::Refusal`] are a refusal that no date can lift.
-pub(super) fn is_verdict(record: Record, bytes: &[u8]) -> bool {
-    (record.decode::<Refused>(bytes))
-        .is_ok_and(|it| !matches!(it.cause, Cause::Lost(_) | Cause::Undated))
+/// The body of a record that comes from the list, which has only keys.
+const ANY: u64 = 0;
+/// Stands on the list for the run of a key that was refused as undated. Only a log before the list can have had it.
+const UNDATED: Run = Run::MAX;
+
+/// The run with which the list gets the key of this [`Record::Refusal`], unless the record has come from there.
+pub(super) fn listed_run(record: Record, bytes: &[u8]) -> Option<Run> {
+    let refused = record.decode::<Refused>(bytes).ok()?;
+    match refused.cause {
+        _ if refused.body == ANY => None,
+        Cause::Undated => Some(UNDATED),
+        _ => Some(0),
+    }
 }
 
 impl Log {
@@ -51,9 +60,17 @@ impl Log {
     ) -> Result<Option<Refusal>, StoreError> {
         let find = |hash| load::<Refused>(store, Record::Refusal(hash));
         let refused = input.key_hash().map_or(Ok(None), find)?;
-        let refused = refused.filter(|it| it.body == digest_of_body(&input.field, input.change));
-        let is_undated = || (input.key_since(now)).is_some_and(|it| self.is_within_watermark(it));
-        let refused = refused.filter(|it| !matches!(it.cause, Cause::Undated) || is_undated());
+        let (body, since) = (
+            digest_of_body(&input.field, input.change),
+            input.key_since(now),
+        );
+        let refused = refused.filter(|it| match it.cause {
+            Cause::Undated if it.body == ANY => since == Some(Stamp::default()),
+            Cause::Undated => {
+                it.body == body && since.is_some_and(|it| self.is_within_watermark(it))
+            }
+            _ => it.body == body,
+        });
         let field = input.field.clone();
         Ok(refused.map(|it| match it.cause {
             Cause::Overflow { max } => Refusal::Overflow { field, max },
@@ -84,10 +101,16 @@ impl Log {
         edit: &mut Edit,
     ) -> Result<(), StoreError> {
         let is_held = self.find(hash, edit)?.is_some_and(|it| !it.1.is_dropped());
-        if !is_held && Log::lost_since(hash, edit)?.is_none_or(|it| run < it) {
-            let (body, cause) = (0, Cause::Lost(run));
-            edit.set(Record::Refusal(!hash), &Refused { body, cause });
-        }
+        let (record, cause) = match run {
+            _ if is_held => return Ok(()),
+            UNDATED if load::<Refused>(edit, Record::Refusal(hash))?.is_none() => {
+                (hash, Cause::Undated)
+            }
+            UNDATED => return Ok(()),
+            _ if Log::lost_since(hash, edit)?.is_some_and(|it| it <= run) => return Ok(()),
+            _ => (!hash, Cause::Lost(run)),
+        };
+        edit.set(Record::Refusal(record), &Refused { body: ANY, cause });
         Ok(())
     }
 
