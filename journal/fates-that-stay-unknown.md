@@ -11,7 +11,7 @@ Earlier entries call six of these beyond a fix. A review doubted that, and named
 | Taken by a copy, a replacement or a second lost log | Number inputs by writer, and keep the highest in the row | It takes 32 bits a writer in every entry, and a new way to send. A running total is that number already, for one writer |
 | Asked after by its run alone | Require the receipt | The answer is already true, and every acknowledgement has a receipt. Taking the question away stops programs that get a right answer today, and gives nobody a fate |
 
-The addition of season 150000101 was not traced. [A true date that passed for a wrong clock's](bugs/a-true-date-passed-for-a-wrong-clock-s.md) gives the same symptom, and is mended.
+The addition of season 150000101 was not traced. [A true date that passed for a wrong clock's](bugs/a-true-date-passed-for-a-wrong-clock-s.md) and [a season's first commit](bugs/a-season-s-first-commit-left-an-input-unknown.md) give the same symptom, and both are mended. That season cannot be played again.
 
 ## With a list of the keys
 
