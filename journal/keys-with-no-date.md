@@ -69,7 +69,7 @@ A client's notes now also copy the checksums of the station's keys, once in each
 |---|---|
 | Refuse undated keys for the rest of the season, or through the next | It shuts a bare sender out for months. An outside case also sends a new key 13 runs and one season after a replacement, and rightly wants it counted |
 | **A key that was refused as `undated` stays so until it has a date** | Chosen. The likeliest repeat is from a program that tries until it is taken, and that counted twice as the day ended. It costs a record for each such key |
-| **A folder that is put back knows that a later log may be gone** | Chosen. The station already noticed a copy, for its orders. So a folder that is put back from `cp` or `tar` now says `busy`, where it acknowledged and dropped. So does one whose files are restored into it with their old times, as by `rsync -a`. An image of blocks still looks sound, and so do files that are overwritten with no times kept. We first did so for a copy beside its original too, which took the set-up from an outside case of clones |
+| **A folder that is put back knows that a later log may be gone** | Chosen. The station already noticed a copy, for its orders. So a folder that is put back from `cp` or `tar` now says `busy`, where it acknowledged and dropped. So does one whose files are restored into it with their old times, as by `rsync -a`. An image of blocks still looks sound, and so do files that are overwritten in place: going by their ctime took `chown` for a restore. We first did so for a copy beside its original too, which took the set-up from an outside case of clones |
 | Notes record their file's inode, and so show that no restore has touched them | Not built. It helps only a client that has sent nothing since the backup, and an image of blocks keeps inodes |
 | Each entry carries the digests of its new keys | Not built. It ends all three rows below, but a byte of every row [costs about 25 ms of air](a-row-with-a-wider-salt-and-a-check.md#the-cost), entries have one length, and relays would keep a season's keys of 800 rovers |
 

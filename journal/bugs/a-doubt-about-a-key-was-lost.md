@@ -9,6 +9,9 @@
 | A key that came while the notes' disk was full counted twice | The notes passed for whole once there was room again | An empty file marks the miss. For a day they vouch for nothing that the station may have lost | `notes_that_have_missed_a_key_vouch_for_none`, in Rust and Python |
 | A delivery that 0.16.0 had saved in doubt would load as sure (found by reading) | The rewrite of the senders dropped its `is_sure` | It is read once, and becomes `unsure` | `a_delivery_that_0_16_0_has_saved_keeps_its_doubt` |
 | After a lost disk, `submit`'s correction did not end an overflow | It had only a date, so each trial of the recovery dropped it as a possible repeat | Under that alarm a sure client sends the whole `resend` | `a_client_s_correction_ends_an_overflow_after_a_lost_disk` |
+| After `chown -R`, a rover said that it had lost its log | This round's check for a folder that is put back went by ctime | It goes by the file's birth, which `tar` and `rsync` renew | `a_folder_whose_files_are_given_their_mode_again_has_lost_nothing` |
+| A correction took from the earlier tally, once a backup had lost its total | The date's clue was believed only after a gap, and a backup since the last commit opens none | It is always believed | `a_correction_takes_nothing_once_its_total_is_lost_with_no_gap` |
+| `submit` could vouch for a key in Python's old `keys.sqlite` (found by reading) | This round removed its search of that file | While the file is there, a key with no line is in doubt | `notes_do_not_vouch_while_an_old_database_may_have_the_key` |
 | Python's reading ended `unknown` if its notes could not be written | It went as sent at any time | It waits for the recovery and goes as `unsure`, so it is taken or refused as `undated` | None |
 
 **Cost.** After two losses in a day, or a full disk and a loss, a new key can be refused as `undated` though the notes have outlived the log.
@@ -18,4 +21,4 @@
 - **A disk that has no room for an empty file,** or is read-only for a while, leaves no mark. The sender's warning is then the only sign.
 - **The gateway vouches for any key that its own whole store lacks.** If it passed `unsure` on, it would refuse new keys from every sender with new notes, which is what its store is there to prevent.
 - **A correction in doubt waits for a commit** that the overflow prevents. To say `undated` sooner would bring back the false refusals at a restarted spare.
-- **`chown` changes a file's ctime as `cp -a` does.** Without that check a folder that is put back in place acknowledges a key and drops it, which is worse than `busy`.
+- **`cp -a` over the old files passes unnoticed,** as an image does. It leaves the same times as `chown`.

@@ -100,7 +100,8 @@ pub(crate) fn doubt(
     Ok(match open(&lines).map(|it| it.doubt).min() {
         Some(Some(Doubt::Lapse)) if is_whole && status.lapse.is_some_and(is_earlier) => None,
         Some(noted) => noted,
-        None if was_taken() => Some(Doubt::Lasting),
+        // Only the Python client can read its database of 0.10.0, and converts it at its first call.
+        None if was_taken() || folder.join("keys.sqlite").exists() => Some(Doubt::Lasting),
         None => (!is_whole).then_some(Doubt::Lapse),
     })
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -89,9 +88,11 @@ impl Binding {
 
     /// Whether `folder` has taken the place of one that may have had a later log.
     pub fn is_put_back(&self, folder: &Folder) -> bool {
-        // Tools that restore files into a folder give them their old times, which no write of a station's does.
+        // `tar` and `rsync` make each file anew, and give it its old time. `chown` changes neither of the two.
         let [trace, _] = folder.traces();
-        let is_rewritten = fs::metadata(trace).is_ok_and(|it| it.ctime() > it.mtime() + 1);
+        let times = fs::metadata(trace).and_then(|it| Ok((it.created()?, it.modified()?)));
+        let is_rewritten =
+            times.is_ok_and(|(made, written)| made > written + std::time::Duration::from_secs(1));
         let is_replaced = |(last, now): (&(String, u64), (String, u64))| {
             last.0 == now.0 && (last.1 != now.1 || is_rewritten)
         };

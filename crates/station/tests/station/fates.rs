@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use quiet_mesh_client::{Delivery, Fate, Submission};
+use quiet_mesh_client::{Delivery, Fate, Submission, Total};
 use quiet_mesh_core::{Catalog, Receipt};
 use quiet_mesh_station::{Arrival, StoppedLog, bind_to_this_machine};
 
@@ -913,7 +913,7 @@ fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
                 .set_modified(SystemTime::now() - Duration::from_secs(60)))
             .unwrap();
             let copy = Command::new("cp")
-                .arg("-a")
+                .args(["-a", "--remove-destination"])
                 .args([&aside.join("."), &folder])
                 .status();
             assert!(copy.unwrap().success());
@@ -931,6 +931,57 @@ fn a_folder_that_is_put_back_acknowledges_no_key_that_it_may_have_to_drop() {
         assert_eq!(send_bare(&site, 20, "lost"), Err("undated".into()));
         assert_eq!(site.client(0).dropped().unwrap(), []);
     }
+}
+
+#[test]
+fn a_folder_whose_files_are_given_their_mode_again_has_lost_nothing() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    site.stop(0);
+    std::thread::sleep(Duration::from_millis(2100));
+    let trace = site.file(0, "identity/log-trace");
+    fs::set_permissions(&trace, fs::metadata(&trace).unwrap().permissions()).unwrap();
+    site.start_stations([0]);
+    assert_eq!(send_bare(&site, 1, "new"), Ok(()));
+}
+
+#[test]
+fn notes_do_not_vouch_while_an_old_database_may_have_the_key() {
+    let mut site = Site::start(&rovers(4));
+    let send = |site: &Site, key| {
+        let mut delivery = Delivery::new(Submission::add(5).key(key));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    send(&site, "noted").unwrap();
+    site.add(0, 5, "in the database");
+    fs::write(site.path("notes/keys.sqlite"), "").unwrap();
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    assert_eq!(problem(send(&site, "in the database")), "undated");
+}
+
+#[test]
+fn a_correction_takes_nothing_once_its_total_is_lost_with_no_gap() {
+    let mut site = Site::start(&rovers(4));
+    let total = |site: &Site, it| site.client(0).send_total(&Total::new(it), Duration::ZERO);
+    let correct = |site: &Site| {
+        let mut delivery = Delivery::new(Submission::subtract(50).key("fix"));
+        site.client(0).advance(&mut delivery, Duration::ZERO)
+    };
+    total(&site, 100).unwrap();
+    site.play_through(1);
+    site.stop(0);
+    let backup = [log_of(&site), site.folder(0).store()].map(|it| (fs::read(&it).unwrap(), it));
+    site.start_stations([0]);
+    total(&site, 150).unwrap();
+    assert_eq!(problem(correct(&site)), "busy");
+    site.stop(0);
+    (backup.iter()).for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    site.start_stations([0]);
+    site.play_through(5);
+    site.report(0, 5);
+    assert_eq!(problem(correct(&site)), "superseded");
 }
 
 #[test]

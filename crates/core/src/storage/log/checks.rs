@@ -94,9 +94,7 @@ impl Keeper {
         let total = date
             .filter(|it| !is_own(it) && it.clues.totalled.is_none_or(is_meant))
             .and_then(|it| it.clues.corrected);
-        total.is_some_and(|total| {
-            !log.gaps.is_empty() && !numbers.any(|it| name_of_total(it) == total)
-        })
+        total.is_some_and(|total| !numbers.any(|it| name_of_total(it) == total))
     }
 
     /// Refuses an input that no run should count.
