@@ -46,4 +46,4 @@ A change that is under way when the stores are lost lapses, 18 runs after it was
 | A relay's theft | It must not lapse. Its thief sees whether each run commits anyway |
 | The operator gives a change after a recovery | A fleet that no rover has recovered cannot change at all. Posts learn only that some rover was on at some time before |
 
-**Tests.** `twins::recoveries` in `crates/search`. Its two `known_issue_` tests are the first two rows.
+**Tests.** `twins::recoveries` in `crates/search`. Its three `known_issue_` tests are the first three rows. [One seeded history](seeded-twins.md#the-first-long-play) shows a case that has no row.

@@ -82,6 +82,22 @@ impl Stage {
         matches!(self, Stage::Contest | Stage::Blobs)
     }
 
+    /// Whether fixed stations find out about each other in it. Elsewhere rovers bear on which frames are filler.
+    pub fn concerns_fence_alone(self) -> bool {
+        use Stage::*;
+        matches!(
+            self,
+            RollCall
+                | Verdicts
+                | Raises
+                | Naming
+                | CallRequests
+                | Acknowledgements
+                | Watch
+                | Absences
+        )
+    }
+
     /// Whether rovers may listen in it.
     pub fn is_for_rovers(self) -> bool {
         use Stage::*;

@@ -39,6 +39,8 @@ pub(super) struct Round {
     pub has_entered: bool,
     has_offered: bool,
     pub has_heard: bool,
+    /// Whether that was in a stage which [no rover bears on](Stage::concerns_fence_alone).
+    pub has_heard_fence: bool,
     pub preface: Option<Preface>,
     pub proposal: Option<Arc<Proposal>>,
     /// Those that came with the proposal or the report, at a rover.
@@ -85,6 +87,7 @@ impl Round {
             has_entered: false,
             has_offered: false,
             has_heard: false,
+            has_heard_fence: false,
             preface: None,
             proposal: None,
             bundles: Vec::new(),
@@ -311,6 +314,7 @@ impl Round {
                 .ok_or(Discard::Unopened);
         };
         self.has_heard = true;
+        self.has_heard_fence |= self.block.stage.concerns_fence_alone();
         self.player.hear(offset, &body, frame)
     }
 

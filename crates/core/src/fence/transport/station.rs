@@ -183,7 +183,7 @@ impl Carrier for Fenced {
         if let (Some(relay_state), Player::Relay(relay)) = (&mut self.relay_state, &round.player) {
             relay_state.end_run(relay, round.preface.as_ref(), self.decided_header.is_some());
             // It may only have been jammed in the roll call, or have missed that.
-            relay_state.link_estimates.is_deaf &= !round.has_heard && !self.under_way_at_boot;
+            relay_state.link_estimates.is_deaf &= !round.has_heard_fence && !self.under_way_at_boot;
         }
         if let Player::Rover(rover) = &round.player {
             self.known_clone = rover.next_clone();

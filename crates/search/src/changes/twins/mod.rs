@@ -157,6 +157,12 @@ fn twins_sound_alike_through_any_faults_and_commands() {
     assert!(coverage.values().all(|&it| it > 0), "{coverage:#?}");
 }
 
+/// A break moves late in a run, and the relay beyond it hears frames that are filler unless rovers are on.
+#[test]
+fn rovers_do_not_decide_whether_a_relay_is_deaf() {
+    play(1296, None).unwrap();
+}
+
 #[test]
 fn they_would_not_if_a_change_hung_on_a_rover_or_the_covers_failed() {
     for control in [Control::ViaAnyRover, Control::LostCovers] {
