@@ -157,6 +157,13 @@ fn twins_sound_alike_through_any_faults_and_commands() {
     assert!(coverage.values().all(|&it| it > 0), "{coverage:#?}");
 }
 
+/// Most relays lose their stores, the fence breaks, and a change then begins only where rovers were on.
+#[test]
+#[should_panic(expected = "twins differ")]
+fn known_issue_a_change_after_lost_stores_and_a_break_shows_no_rover() {
+    assert!(play(1321, None).is_ok(), "twins differ");
+}
+
 /// A break moves late in a run, and the relay beyond it hears frames that are filler unless rovers are on.
 #[test]
 fn rovers_do_not_decide_whether_a_relay_is_deaf() {
