@@ -75,10 +75,8 @@ class Record:
 
     def is_refused(self, key: str) -> bool:
         """`undated` says nothing of an earlier sending."""
-        finals = self.finals(key)
-        return bool(finals) and all(
-            it["fate"] == "refused" and it["error"] != "undated" for it in finals
-        )
+        finals = [it for it in self.finals(key) if it.get("error") != "undated"]
+        return bool(finals) and all(it["fate"] == "refused" for it in finals)
 
     def tellings(self) -> Iterator[tuple[Line, Decision]]:
         """Each report that has a result, from a station or from the broker."""
