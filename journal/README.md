@@ -58,6 +58,19 @@ a commit in this repository.
 | [A day on new grounds](a-day-on-new-grounds.md) | The shares of 800 rovers on real processes, through a day of faults and changes | Record |
 | [Tests that changed in 0.16.0](tests-that-changed-in-0.16.0.md) | A second reader's verdict on each, and what is still weaker | Record |
 | [The independent tests of 0.16.0](leads-of-the-tests-of-0.16.0.md) | What held, and the leads that have no case yet | Record |
+| [One rule for senders](one-rule-for-senders.md) | A key in doubt keeps its true date, and says that it is unsure | Stands |
+| [Room for a run that no rover has read](room-for-an-unread-run.md) | Why calm runs counted a quarter of the rovers, and the air that mends it | Stands |
+| [A beacon that opens gossip](a-beacon-that-opens-gossip.md) | With no fence, a rover that has missed a change counts in its first run | Stands |
+| [A change never waits for a rover](a-change-never-waits-for-a-rover.md) | Voters whose disks have been unsound abstain, and the change lapses | Stands |
+| [What decides a transmission](what-decides-a-transmission.md) | One part owns a relay's scheduler, and holds nothing of a rover | Stands |
+| [Seeded twins](seeded-twins.md) | Drawn faults and commands, on fleets that differ only in their rovers | Stands |
+| [Three failures against deaf posts](three-failures-against-deaf-posts.md) | A wider default margin that worked, and took too many relays | Replaced |
+| [Three rules for old epochs](three-rules-for-old-epochs.md) | Why they stay in the core | Stands |
+| [The hiding scores of 0.16.0](the-hiding-scores-of-0.16.0.md) | The audit's rows played again, and its narrow controls | Record |
+| [Three more days at full size](three-more-days-at-full-size.md) | The shares of 800 rovers, with base camp at an end | Record |
+| [Putting the seasons' judges back](putting-the-seasons-judges-back.md) | Each eased rule, what it then found, and the score | Record |
+| [The fence's eased tests](the-fence-s-eased-tests.md) | Which are back, and which stay weaker | Record |
+| [A second reading](a-second-reading-of-0.16.0.md) | The tests, judges and promises that changed after 0.16.0 | Record |
 | [Signing base camp's answers](signing-base-camp-s-answers.md) | What it would cost to keep a stolen rover from forging them | Record |
 
 ## Since 0.14.0
@@ -381,6 +394,64 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
+- [A backup hid the record that it had left out](bugs/a-backup-hid-the-record-that-it-left-out.md)
+- [A backup in memory let rovers forget](bugs/a-backup-in-memory-let-rovers-forget.md)
+- [A benchmark failed just after midnight](bugs/a-benchmark-failed-just-after-midnight.md)
+- [A burst's test took a slow disk for a stall](bugs/a-burst-s-test-took-a-slow-disk-for-a-stall.md)
+- [A call for help waited behind a wiped rover](bugs/a-call-for-help-waited-behind-a-wiped-rover.md)
+- [A change that outlived a loss of stores showed rovers](bugs/a-change-outlived-a-loss-of-stores.md)
+- [A client vouched for a key that it doubted, and doubted one that it knew](bugs/a-client-vouched-for-a-key-that-it-doubted.md)
+- [A correction that its addition covered was refused, and one that it did not was counted](bugs/a-covered-correction-was-refused.md)
+- [A cursor passed for another archive's](bugs/a-cursor-passed-for-another-archive-s.md)
+- [A power cut in the first start left no mark](bugs/a-cut-in-the-first-start-left-no-mark.md)
+- [A dead proposal hid what the rovers had read](bugs/a-dead-proposal-hid-what-rovers-had-read.md)
+- [A delivered message died with its addressee's store](bugs/a-delivered-message-died-with-its-addressee-s-store.md)
+- [A doubt about a key was lost](bugs/a-doubt-about-a-key-was-lost.md)
+- [A flood after the roll call shut the cells on its shores](bugs/a-flood-after-the-roll-call-shut-its-shores.md)
+- [A forced vote undid runs in silence](bugs/a-forced-vote-undid-runs-in-silence.md)
+- [A lapsed change passed for a theft](bugs/a-lapsed-change-passed-for-a-theft.md)
+- [A change that had lapsed was called late for good](bugs/a-lapsed-change-was-called-late.md)
+- [A listed theft retired the replacement](bugs/a-listed-theft-retired-the-replacement.md)
+- [A new rover sat out a run after a restart](bugs/a-new-rover-sat-out-after-a-restart.md)
+- [A pending run held up urgent messages](bugs/a-pending-run-held-up-urgent-messages.md)
+- [A proposed ground left a gap in a ring](bugs/a-proposed-ground-left-a-gap-in-a-ring.md)
+- [A reading kept an image's old run, and another tally's total refused a correction](bugs/a-reading-kept-an-image-s-old-run.md)
+- [A repeated theft dropped the change that it had overtaken](bugs/a-repeated-theft-dropped-the-change-that-it-overtook.md)
+- [A restart of base camp's rover held up records](bugs/a-restart-at-base-camp-held-up-records.md)
+- [A restart hid the run that committed a late rest](bugs/a-restart-hid-the-commit-of-a-late-rest.md)
+- [A restore cleared another camp's urgent message](bugs/a-restore-cleared-another-camp-s-message.md)
+- [A restored rover aborted a run that was undone](bugs/a-restored-rover-aborted-a-run-that-was-undone.md)
+- [A round by hand revived a lapsed change](bugs/a-round-by-hand-revived-a-lapsed-change.md)
+- [A rover forgot the theft that it was given](bugs/a-rover-forgot-the-theft-that-it-was-given.md)
+- [An input that a season's first commit had counted ended `unknown`](bugs/a-season-s-first-commit-left-an-input-unknown.md)
+- [A second round by hand built on the first one's proposal](bugs/a-second-round-built-on-the-first-s-proposal.md)
+- [A spare acknowledged a correction, and dropped it](bugs/a-spare-acknowledged-a-correction-and-dropped-it.md)
+- [A stopped folder was read in the wrong epoch](bugs/a-stopped-folder-was-read-in-the-wrong-epoch.md)
+- [A theft dropped the change that it overtook](bugs/a-theft-dropped-the-change-that-it-overtook.md)
+- [A total behind a correction passed for counted](bugs/a-total-behind-a-correction-passed-for-counted.md)
+- [A total had another tally's correction refused](bugs/a-total-refused-another-tally-s-correction.md)
+- [A visitor that restarts never learned older results](bugs/a-visitor-that-restarts-never-learned-older-results.md)
+- [An abort's reason made a relay pass for one with the snapshot](bugs/an-abort-s-reason-made-a-senior.md)
+- [An idle run refused a change](bugs/an-idle-run-refused-a-change.md)
+- [An image offered an order that had been withdrawn](bugs/an-image-offered-a-withdrawn-order.md)
+- [A tally of which nothing was known passed for one of totals](bugs/an-unknown-makeup-passed-for-totals.md)
+- [An unread run that repeated an order had no result](bugs/an-unread-run-with-a-repeat-had-no-result.md)
+- [`check` was lax on `delivered`, and hard on shards](bugs/check-was-lax-on-delivered-and-hard-on-shards.md)
+- [Copying a backup damaged it](bugs/copying-a-backup-damaged-it.md)
+- [`dropped --other` went by an old epoch](bugs/dropped-went-by-an-old-epoch.md)
+- [New relays far from the old fence miss their first run](bugs/far-new-relays-miss-their-first-run.md)
+- [`fleet force` refused a relay that had just started](bugs/force-refused-a-relay-that-had-just-started.md)
+- [One unreadable row stopped a restore](bugs/one-unreadable-row-stopped-a-restore.md)
+- [Rovers decided whether a relay was deaf](bugs/rovers-decided-whether-a-relay-was-deaf.md)
+- [Rovers lacked a text that their listener had](bugs/rovers-lacked-a-text-that-their-listener-had.md)
+- [`submit` called a wait a refusal](bugs/submit-called-a-wait-a-refusal.md)
+- [The firmware never went back from a wrong time](bugs/the-firmware-never-went-back.md)
+- [The firmware's line had no room for a date](bugs/the-firmware-s-line-had-no-room-for-a-date.md)
+- [The list of keys lacked refusals and readings](bugs/the-list-of-keys-lacked-refusals-and-readings.md)
+- [Three inputs by MQTT came to nothing](bugs/three-inputs-by-mqtt-came-to-nothing.md)
+- [Three more faults of senders](bugs/three-more-faults-of-senders.md)
+- [Two brokers under one address passed for one](bugs/two-brokers-under-one-address.md)
+- [Two commands misjudged a lapsed change](bugs/two-commands-misjudged-a-lapsed-change.md)
 - [A bridge brought back an old date](bugs/a-bridge-brought-back-an-old-date.md)
 - [A test waited too late for a parked rover's save](bugs/a-test-waited-too-late-for-a-save.md)
 - [A backup at base camp silenced a rover's API](bugs/a-backup-silenced-a-rover-s-api.md)

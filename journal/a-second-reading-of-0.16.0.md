@@ -14,6 +14,8 @@ A failing fault test may not be eased, a wrong test must be replaced by one as s
 | `test_submit_heeds_the_database_…` first has Python convert the old notes, which `submit` no longer reads | The test was right. A guard against a double count became an upgrade step | Send chosen keys as `unsure` while `keys.sqlite` exists |
 | `restore_a_whole_fleet` waits until the image reckons that the last run has begun, and gives the channel 120 s of patience | It had failed under load. [Two causes are fixed](bugs/a-restored-rover-aborted-a-run-that-was-undone.md), but with no wait the real clock can still play a run again, which no page admits | A known issue with a failing test |
 
+Afterwards the authors narrowed the judge for the first three, and gave the fifth its sentences. Seeds 205 and 212 passed two plays each. `submit` now doubts chosen keys while `keys.sqlite` exists, and the last is in the known issues, with no test of the real clock. Nobody else has read those mends, or the tests that changed after 81819f0b.
+
 ## Weaker, with a sound cause
 
 | What | Cause |

@@ -45,7 +45,7 @@ None of these has a case. Each needs playing before it is believed.
 
 ## Six more tests
 
-Each was by a model that had written none of the code, on real processes. Every find has a test, and an entry under [bugs](README.md#bugs) or a row in the known issues.
+Each was by a model that had written none of the code, on real processes. Each find that was fixed has a test and an entry under [bugs](README.md#bugs), and the rest are known issues. One was left as it is: after a lost store, an inbox can show an urgent order that its sender calls `withdrawn`, which says only that it is not known to have arrived.
 
 | Test | Played | Finds | Held |
 |---|---|---|---|
