@@ -67,6 +67,8 @@ The mends of the last two tests' finds have had no test from outside. Nor have t
 
 ## Cases that no longer fit
 
+On 553d40fa, 141 of the 144 cases against 0.15.0 pass, and 243 of the 250 older ones. Of those, two were played without the firmware that they need, and one is the input that is asked about with no receipt. The rest are these.
+
 | Case | Why | The same promise is tested by |
 |---|---|---|
 | Relays that are moved, or bound again, wait for every rover | They give `bind` no answer, and [trusting that undid a run](a-voter-s-mark.md) | The same cases with `--moved`, which pass |

@@ -73,6 +73,8 @@ Some may be faults of the crew or the judge, as several of the earlier ones were
 
 CI played 205 and 212. With the new workload a seed draws other faults, and most seeds then failed on the spares' refusals. So 300004005 and 300004012 were **chosen because they passed**, and had a theft, a replacement and a season. Each has passed all of its 27 plays, on five builds. On 9ca27571, 205 and 212 passed both of theirs. Two seeds guard against regressions, and say nothing of the share that passes.
 
+On 65c167f2, 205 and 212 passed 30 plays each, so CI plays them again.
+
 ## What is not played
 
 Wrong clocks, copies that run side by side, upgrades, TLS and access lists. Between a flood and the forced vote no other relay is struck, since a forced vote gives up what only the lost relays hold. With no fence, only one voter stays away for long.
